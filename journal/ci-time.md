@@ -56,3 +56,6 @@ so together they weighed as much as one backend. That would explain the pauses o
 CI now runs each test executable through `setsid`. `make test` does not, since Ctrl-C would no longer reach the tests.
 
 The builds with the race detector and with `-trimpath` compiled every dependency again, beside the first labs and beside the first tests under the detector. CI now fills the build cache and runs the linters while the tools are installed.
+
+The first run with both changes took 1,863 s instead of 2,069 s. While its labs ran, the load average had a median of 51 and a peak of 196, and the cores were 39% idle. The code had changed too, so neither gain is known by itself.
+The cores are still mostly idle for about five minutes, at the end of the simulations and of the package tests, and during `bench/scale`.

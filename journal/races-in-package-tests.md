@@ -85,3 +85,13 @@ Holding `syscall.ForkLock` was rejected without a trial: the parent releases it 
 A PostgreSQL could not bind its address in a loopback range that its test had just claimed, once, on a host where other tests ran and were interrupted. No listener was left minutes later.
 The probable cause is a server that had outlived its own test's claim; a listener on every address would look the same. Neither was observed. `testserver` now passes over an occupied range,
 and names the second cause if it meets it.
+
+## A margin of 200 ms beside bulk data
+
+`TestHeldRequestTimesOutAtTheGate` once took 5.34 s in CI under the race detector, against its limit of 5 s. All gates and proxies of a test process share one event loop thread, on which parallel tests move tens of megabytes,
+and `test/stopwatch` does not see that thread wait ([C30](bugs/C30-heartbeat-behind-a-pipeline-under-the-race-detector.md)). That cause is inferred: nine runs beside such tests did not repeat the failure.
+Whether the later detachment of a busy loop contributed is not known. This test and `TestPostgresFencing` now run before the parallel ones, with the same limit. It then measured 4.80 s in 6 of 6 runs.
+
+`TestNoSlotIsKeptForTheSessionsOfALostPrimary` failed once in about 35 runs. Its closed session could still be at the gate, so the drain reserved its slot again. Forcing that order gave the same failure. It now waits for the session's exit.
+
+**Left.** With 21 tests of bulk data at once under the detector, on four cores beside three busy loops, every case of `TestALargePipelineOfAWaitingClientRuns` failed: 15 at the test's timeout of 30 s, and three after 8 to 10 s, which were not examined. CI runs five tests at a time on 32 cores.
