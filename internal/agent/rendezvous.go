@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/rendezvous"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/rpc"
@@ -16,11 +17,7 @@ import (
 
 const (
 	// rendezvousCallTimeout exceeds the time within which a queue answers.
-	rendezvousCallTimeout = time.Second
-	rendezvousRetryDelay  = 100 * time.Millisecond
-	// rendezvousFailureTimeout is how long a cutover waits for a rendezvous's agent that does not answer. That agent has the primary of
-	// a resource of the batch, so its failover may end the cutover.
-	rendezvousFailureTimeout  = ownership.StallLimit
+	rendezvousCallTimeout     = time.Second
 	preparationReportInterval = 2 * time.Second
 )
 
@@ -64,30 +61,24 @@ func (c *rendezvousClient) reportPreparation(ctx context.Context) {
 
 // awaitPermission returns once the handoff may hold writes.
 func (c *rendezvousClient) awaitPermission(ctx context.Context) {
-	for request, answeredAt := c.buildRequest(), time.Now(); ctx.Err() == nil && !c.hasPassed.Load(); {
-		switch response, err := c.sendRequest(ctx, request); {
-		case err == nil:
-			answeredAt = time.Now()
-			c.hasPassed.Store(!response.IsQueued)
-		case ctx.Err() != nil, c.order.AwaitsBatch() && time.Since(answeredAt) < rendezvousFailureTimeout:
-			_ = clock.Sleep(ctx, rendezvousRetryDelay)
-		default:
-			c.logger.Info("the handoff goes on without the rest of its batch", "error", err)
-			c.hasPassed.Store(true)
-		}
+	request := c.buildRequest()
+	err := rendezvous.AwaitAdmission(ctx, c.order, func() (*api.RendezvousResponse, error) { return c.sendRequest(ctx, request) })
+	if err != nil && ctx.Err() == nil {
+		c.logger.Info("the handoff goes on without the rest of its batch", "error", err)
 	}
+	c.hasPassed.Store(err == nil || ctx.Err() == nil)
 }
 
 func (c *rendezvousClient) buildRequest() *api.RendezvousRequest {
-	rendezvous, host := c.order.Rendezvous, c.agent.hostMonitor.DescribeHost()
+	ordered, host := c.order.Rendezvous, c.agent.hostMonitor.DescribeHost()
 	request := &api.RendezvousRequest{
-		Generation: c.order.Generation, Resource: c.resource, Count: rendezvous.Count, Timeout: rendezvous.Timeout, Group: rendezvous.Group,
+		Generation: c.order.Generation, Resource: c.resource, Count: ordered.Count, Timeout: ordered.Timeout, Group: ordered.Group,
 		IdleCoreCount: int(host.CoreCount - host.BusyCoreCount),
 	}
 	if c.order.IsReturn {
 		// Simultaneous holds end sooner and stall for longer, which only a return is worth.
 		request.CoreCount = runtime.NumCPU()
-		request.Timeout = max(rendezvous.Timeout-time.Since(c.startedAt), time.Nanosecond)
+		request.Timeout = max(ordered.Timeout-time.Since(c.startedAt), time.Nanosecond)
 	}
 	if c.traits.IsHandoffExpensive {
 		request.Hosts = slices.Compact([]string{c.agent.findHost(c.agent.config.Name), c.agent.findHost(c.getTunnelPolicy().RemotePrimary)})
