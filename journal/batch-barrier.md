@@ -70,9 +70,26 @@ It decoded every span twice, on one core. The first pass now reads only the ids,
 
 A cached graph would remove the rest, but a check could then miss a dependency that has just appeared. It holds no write, so it stays.
 
+## At full size afterwards
+
+At bd30425c, with all other changes of that commit and on other hosts, all four cutovers moved at their first command, in 5.3 to 9.8 s. One resource aborted, and moved at its second attempt.
+Seconds from the start of the cutover of 136 resources, which the drift check and the readiness preceded by about 0.7 s:
+
+| Event | 50% | 90% | Last |
+|---|---|---|---|
+| The order has arrived | 0.14 | 0.16 | 0.32 |
+| Ready | 0.41 | 0.72 | 2.98 |
+| Admitted to hold | 3.03 | 3.04 | 4.04 |
+| Promoted | 3.93 | 4.24 | 8.96 |
+| The leader has the result | 4.20 | 4.68 | 9.08 |
+
+In three cutovers, 90% were admitted within 0.04, 0.12 and 0.62 s of the barrier, against 1.0 s before. A rollback of 101 resources had returned half of them after 1.2 s, 90% after 2.4 s, and the last after about 6 s.
+
 ## What stands in the way
 
-- The slowest preparation still sets the time of a cutover, by design.
+- **The targets of 2.5 s and 2 s are missed at full size.** A few resources are last twice: the batch waits 1 to 3 s for their preparation, and up to 5 s more for their repeated drains.
+  In two of the three cutovers they were slow in most phases, which points to starved hosts. Only moving such a primary before the cutover would remove both waits.
+- A rollback's last resources spend up to 4 s in `warm`, beyond the 750 ms for optional work.
 - With 160 resources and no databases (`bench/control -batches 2 -proxies 20 -phase cutovers`, all nodes on four cores), a rollback takes 1.4 s. The leader's profile has no peak:
   a fifth is TLS handshakes, and a tenth the state machine. One transaction for all fences could save a part of the first 0.3 s, and was not built.
 - A failover of over 2.5 s ends a resource's attempts. One behind a silent agent is charged 2.5 s, but took 3.5 s at a load average of 130. With a retry and an undo, writes then stopped for 5.15 s (T58).
