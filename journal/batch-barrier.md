@@ -30,6 +30,7 @@ Now it opens when all handoffs wait **at the same time**, each after a `catch_up
 The barrier also replaces the rule that ordered lagging resources first. A rollback does not wait for all: its barrier, its wait for the link and its warming end 750 ms after its start.
 
 If the agent of the rendezvous does not answer for 5 s, the handoffs go on without it, and the undo is the only protection. With 1 s, they moved during that agent's failover, which then undid them.
+One of nine fault scenarios that stop a source agent took 31 s, with writes flowing. It was not traced. Probably the agent restarted after one handoff had gone on alone, and the others waited out the 20 s.
 An agent of 8fd8432b still counts a declined handoff.
 
 ## Retries
