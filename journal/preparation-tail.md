@@ -37,11 +37,12 @@ The builds alternated, and each figure is the slowest member of one run, in seco
 
 | Scenario | Before (79204afd~2) | Without the waits (9e907398) | And another replica (79204afd) |
 |---|---|---|---|
-| Quiet cutover: `preflight`; `warm` | 0.57, 0.58; 0.11, 0.11 | 0.37, 0.43; 0.10, 0.14 | 0.38, 0.44; 0.10, 0.11 |
-| Its rollback: `warm` | 1.17, 1.44 | 0.33, 0.14 | 0.06, 0.12 |
-| One source saturated by 60 more sessions: `warm` | 6.7, 3.1 | 1.4, 3.0 | 2.7, 1.8 |
-| One target on a core with eight busy loops: the whole cutover | 13.7, 24.7 | 20.5 (failed), 21.9 | 4.7, 5.9 |
-| The same: the longest write | 3.9, 4.6 | 4.0, 5.8 | 0.2, 1.4 |
+| Quiet cutover: `preflight` | 0.57, 0.58, 0.44 | 0.37, 0.43, 0.27 | 0.38, 0.44, 0.37 |
+| Quiet cutover: `warm` | 0.11, 0.11, 0.06 | 0.10, 0.14, 0.17 | 0.10, 0.11, 0.16 |
+| Its rollback: `warm` | 1.17, 1.44, 1.02 | 0.33, 0.14, 0.07 | 0.06, 0.12, 0.07 |
+| One source saturated by 60 more sessions: `warm` | 6.7, 3.1, 6.4 | 1.4, 3.0, 2.3 | 2.7, 1.8, 1.9 |
+| One target on a core with eight busy loops: the whole cutover | 13.7, 24.7, 19.6 | 20.5 (failed), 21.9, 15.2 | 4.7, 5.9, 7.1 |
+| The same: the longest write | 3.9, 4.6, 2.4 | 4.0, 5.8, 4.3 | 0.2, 1.4, 1.0 |
 
 With six databases the lab saturated its cores, and two runs of one scenario differed more than the builds did.
 
@@ -61,6 +62,8 @@ A session in flight now takes no slot, and a slot is freed after 1 s.
   which fits 40 ms each; the number of sessions was not logged. Twice the target had been idle for the 13 s before. By reading, the background rounds wait while the gate has a backlog and yield to every queued request, and they omit sessions
   younger than 10 s, which is all that stages 4 s apart add. More logins at a time could gain at most 1.6 times before the target saturates, so the rounds have to advance on a busy server. Neither was tried.
 - A rollback within seconds of a cutover still has to log every session in, since the former primary is killed and its successor is prepared in the background.
-- A starved source has no remedy: its sessions can be read only there.
+- A starved source has no remedy: its sessions can be read only there. That is also why T35 stays open.
+- MySQL reads every session inside the hold (T45). With 2,500 sessions, its eight reads of the Performance Schema took 0.2 to 0.6 ms each, with the round trip. The two largest took 0.24 s each for all threads at once.
+  One such read for the whole hold is the next thing to try. It was not built, and a hold with few captures would still need the present one.
 - `checkpoint` waits up to 5 s for a standby's rewind after a failover, which was the tail of three commands at full size. A seal would turn that rewind into a full copy.
 - The source's profile connects to each database in turn. Concurrent connections would compete for the WAL senders near `max_connections` (H150).
