@@ -127,6 +127,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Independent tests of the takeover, MySQL, forwarding and the estate](independent-tests-of-takeover-mysql-and-forwarding.md)
 - [Independent tests of the upgrade, a fresh clone and MySQL](independent-tests-of-the-upgrade-and-mysql.md)
 - [Independent tests of 8fd8432b, and of the fixes to data, MySQL and stability](independent-tests-of-the-data-invariants.md)
+- [Independent tests of the batch barrier](independent-tests-of-the-batch-barrier.md)
 - [Finding a lab's processes](lab-processes.md)
 - [Leads on adoption and preflight that were no bug](lifecycle-leads.md)
 - [Link emulator](link-emulator.md)
