@@ -140,3 +140,19 @@ So the estimate still gives the size of a backlog, and the measurement decides w
 **The end of a measurement.** A command awaited 100 ms without a wait of 50 ms at the new primary. On hosts where ordinary requests take that long, the result followed the handoff by up to 1.2 s, and a batch's command by 0.1 to 0.6 s.
 A wait now counts as slow from half of the longest one, within 50 to 250 ms. That change's own gain was not measured. At full size, a result now follows its handoff by 0.16 to 0.37 s at the median,
 and five commands ended 0.1 to 1.6 s after their last handoff. The two above 0.5 s followed a member whose requests had waited for over 1.2 s.
+
+## The undo, on and off
+
+`bench/peak -connections 32 -tables 1 -warm-up 4s -window 15s -loads 50` had one core a site, on a busy machine. `-slow-core` gave the target's core three busy processes for 15 s after the command. Each figure is one run's longest wait, in seconds.
+
+| Build | Longest wait | Returned automatically |
+|---|---|---|
+| With the undo | 11.3, 12.2, 12.7, 10.0 | Never |
+| Without it, patched | 13.4, 13.2 | |
+| 73a6c4c9, before C29 | 11.9; another run never saw a primary at the target, and timed out | No |
+
+So the undo does nothing for a starved site (T3), before C29 or after it. The likely reason is that the gate is starved too. It does act on a slow server behind a healthy gate (`test/e2e/slowtarget_test.go`). In two full-size runs, one of them before C29, it undid no batch.
+It was not switched off on separate machines. It stays, since the manual promises it and no harm was measured.
+
+**What stands in the way.** The gate cannot see a queue at a starved host, and it can still invent one for pools (T60). The calls' latency at the proxies would show both, and no decision uses it yet.
+The forecast for 1,000 sessions (D90) is unchanged: calibrating it needs twelve quiet cores.
