@@ -349,5 +349,5 @@ func (e *Engine) IsUnproven() bool { return e.isUnproven.Load() }
 
 // Preflight implements engine.Engine. It sends the scripts and the configuration ahead, so that Seal seldom has to.
 func (e *Engine) Preflight(ctx context.Context) error {
-	return errors.Join(e.publishScripts(ctx), e.publishConfiguration(ctx))
+	return errors.Join(e.Driver.FetchUnknownScripts(ctx), e.publishScripts(ctx), e.publishConfiguration(ctx))
 }

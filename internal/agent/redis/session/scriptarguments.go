@@ -102,8 +102,11 @@ func (s *Session) observeDigest(argument string) (translated string) {
 	digest := strings.ToLower(argument)
 	translated = cmp.Or(s.driver.Scripts.TranslateDigest(digest), s.observedDigests[digest])
 	isRequired := s.scriptCommandName == commandScriptExists || s.transactionStartCount > s.transactionEndCount
-	if translated == "" && isRequired && len(digest) == 2*sha1.Size && len(s.unknownDigests) < maxScriptCount {
-		s.unknownDigests[digest] = true
+	if translated == "" && len(digest) == 2*sha1.Size {
+		s.driver.Scripts.noteUnknownDigest(digest)
+		if isRequired && len(s.unknownDigests) < maxScriptCount {
+			s.unknownDigests[digest] = true
+		}
 	}
 	return cmp.Or(translated, argument)
 }

@@ -33,6 +33,9 @@ type ScriptCache struct {
 	totalSize    int
 	// isIncomplete is set once a script has been evicted, or has exceeded maxScriptSize.
 	isIncomplete atomic.Bool
+
+	unknownMutex   sync.Mutex
+	unknownDigests map[string]bool
 }
 
 // AddScript records script.
