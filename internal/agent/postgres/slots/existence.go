@@ -39,7 +39,7 @@ func (s *Server) ReadIncarnations() (map[string]string, error) { return s.readMa
 
 // DropUnrecordedSlots must run between a promotion and the first client. It drops the copies whose originals were dropped.
 func (s *Server) DropUnrecordedSlots(ctx context.Context) error {
-	const query = "SELECT pg_drop_replication_slot($1) WHERE NOT EXISTS (SELECT FROM pg_replication_origin WHERE roname = $2)"
+	const query = "SELECT pg_drop_replication_slot($1) WHERE $2 NOT IN (" + liveOriginsQuery + ")"
 	const timeout = 5 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -128,6 +128,9 @@ func (s *Server) removeMarkers() error {
 func RemoveOrigins(ctx context.Context, admin *pgx.Conn) error {
 	return pgx.BeginTxFunc(ctx, admin, pgx.TxOptions{BeginQuery: beginQuery}, func(transaction pgx.Tx) error {
 		_, err := transaction.Exec(ctx, "SELECT pg_replication_origin_drop(roname) FROM pg_replication_origin WHERE starts_with(roname, $1)", originPrefix)
-		return err
+		if err != nil {
+			return err
+		}
+		return removeTombstones(ctx, transaction)
 	})
 }

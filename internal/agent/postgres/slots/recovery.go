@@ -22,7 +22,7 @@ import (
 // ListMissingNames returns the slots that the catalog of this standby records, and of which it has no copy
 // although no order has dropped it.
 func (s *Server) ListMissingNames(ctx context.Context) ([]string, error) {
-	rows, _ := s.Pool.Query(ctx, "SELECT substr(roname, length($1) + 1) FROM pg_replication_origin WHERE starts_with(roname, $1)", originPrefix)
+	rows, _ := s.Pool.Query(ctx, "SELECT substr(roname, length($1) + 1) FROM ("+liveOriginsQuery+") AS origins WHERE starts_with(roname, $1)", originPrefix)
 	origins, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	var names []string
 	for _, origin := range origins {

@@ -134,7 +134,7 @@ func (c *cluster) runRound() {
 }
 
 // installCopy restarts the standby in a copy of its data directory.
-func (c *cluster) installCopy() {
+func (c *cluster) installCopy(furtherNames ...string) {
 	stopped := c.standby.postgres
 	err := c.standby.RunUntilStaged(c.t.Context(), func(context.Context) error { return c.replicator.RunRound(c.t.Context()) }, func() {
 		require.NoError(c.t, syscall.Kill(stopped.PID, syscall.SIGINT))
@@ -146,7 +146,7 @@ func (c *cluster) installCopy() {
 	}, settings...))
 	require.Empty(c.t, c.standby.ListCopies())
 	c.runRound()
-	require.Equal(c.t, []string{"decoder"}, c.standby.ListCopies())
+	require.ElementsMatch(c.t, append(furtherNames, "decoder"), c.standby.ListCopies())
 }
 
 func (c *cluster) promoteStandby() {
@@ -260,6 +260,28 @@ func TestADropReachesTheStandbysWhileTheOriginsAreLocked(t *testing.T) {
 	require.Empty(t, missingNames, "a promotion would take the slot from a standby that has missed the order")
 	c.runRound()
 	require.Empty(t, c.primary.runSQL("SELECT roname FROM pg_replication_origin"))
+}
+
+func TestASlotThatIsDroppedWhileTheOriginsAreLockedStaysDroppedOnAStandbyThatGotNoOrder(t *testing.T) {
+	c := startCluster(t)
+	c.primary.runSQL("SELECT pg_create_logical_replication_slot('second', 'test_decoding')")
+	c.installCopy("second")
+	c.isUnreachable = true
+	require.NoError(t, pgx.BeginTxFunc(t.Context(), c.primary.Pool, pgx.TxOptions{BeginQuery: "BEGIN; LOCK pg_replication_origin IN EXCLUSIVE MODE"}, func(pgx.Tx) error {
+		c.primary.runSQL("SELECT pg_drop_replication_slot('decoder')")
+		return c.primary.SaveDrops(t.Context(), c)
+	}))
+	c.promoteStandby()
+	require.Equal(t, []string{"second"}, c.standby.runSQL("SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical'"))
+	missingNames, err := c.standby.ListMissingNames(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, missingNames)
+
+	admin, err := c.standby.ConnectDatabase(t.Context(), "")
+	require.NoError(t, err)
+	defer admin.Close(t.Context())
+	require.NoError(t, RemoveOrigins(t.Context(), admin))
+	require.Empty(t, c.standby.runSQL("SELECT description FROM pg_shdescription WHERE classoid = 'pg_tablespace'::regclass"))
 }
 
 func TestTheSlotsOfTheLastReleaseKeepTheirCopiesAndADetachRemovesOnlyTheOrigins(t *testing.T) {
