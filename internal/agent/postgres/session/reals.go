@@ -86,11 +86,11 @@ func (s *Session) locateRealSetting(server io.ReadWriter, name string) (address 
 	return address, searchErr
 }
 
-// inferExactValue replaces readExactValue without the memory. A setting that changes only plans keeps its shown digits. A
-// threshold needs the only literal in the session's SQL that the server shows so.
+// inferExactValue replaces readExactValue without the memory. It returns the only literal in the session's SQL that the server
+// shows so. Without one, a setting that changes only plans keeps its shown digits, and a threshold cannot move.
 func (s *Session) inferExactValue(name, shown string) (string, error) {
 	if !sqlscan.IsThreshold(name) {
-		return shown, nil
+		return s.state.Effects.restoreDigits(name, shown), nil
 	}
 	literals := s.state.Effects.Thresholds
 	_, isComputed := literals[name]
@@ -98,6 +98,16 @@ func (s *Session) inferExactValue(name, shown string) (string, error) {
 		return literal, nil
 	}
 	return "", &gatewire.ImmovableError{Reason: "a computed value of " + name + ", of which the server shows only six digits"}
+}
+
+// restoreDigits returns shown, unless the only literal that the server shows so has more digits.
+func (e *sqlEffects) restoreDigits(name, shown string) string {
+	literal := e.Thresholds[name+"="+shown]
+	number, err := strconv.ParseFloat(literal, 64)
+	if rounded, _ := strconv.ParseFloat(shown, 64); err != nil || number == rounded {
+		return shown
+	}
+	return literal
 }
 
 // addThreshold keeps the earlier literals, since a rollback can return to any of them.

@@ -166,6 +166,8 @@ func (s *Session) updateNamedSettings(server io.ReadWriter, names []string, curr
 				return false, nil //nolint:nilerr // The listing shows whether the session has assigned the setting.
 			}
 			value = []byte(exact)
+		} else if value != nil && sqlscan.IsBuiltinReal(name) {
+			value = []byte(s.state.Effects.restoreDigits(name, string(value)))
 		}
 		switch {
 		case value == nil || slices.Contains(transactionSettings, name) || isDefault && defaultValue == string(value):

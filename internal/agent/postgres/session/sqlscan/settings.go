@@ -3,6 +3,7 @@ package sqlscan
 import (
 	"bytes"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -43,12 +44,18 @@ func IsThreshold(name string) bool {
 	return strings.HasPrefix(name, "pg_trgm.") && strings.HasSuffix(name, "_threshold")
 }
 
+// IsBuiltinReal reports whether name is a floating-point setting of the server itself that a session can assign.
+func IsBuiltinReal(name string) bool {
+	suffix := name[strings.LastIndexByte(name, '_')+1:]
+	return slices.Contains([]string{"cost", "fraction", "multiplier", "factor", "rate", "bias", "seed"}, suffix) && suffix != name && !strings.Contains(name, ".")
+}
+
 // numberPattern matches a number, with or without quotes, that ends a statement or an argument.
 var numberPattern = regexp.MustCompile(`^'?([\d.eE+-]{1,64})'?\s*(/\*[^*]*\*/\s*|--.*\s*)*([;,\x00]|$)`)
 
 // scanThreshold handles the text after the name in an assignment, which starts with =, TO or a comma.
 func (s *Scanner) scanThreshold(name []byte, ahead lexer) {
-	if !IsThreshold(string(name)) {
+	if !IsThreshold(string(name)) && !IsBuiltinReal(string(name)) {
 		return
 	}
 	if separator := ahead.readToken(); separator.kind == tokenEnd || separator.isSymbol(';') || ahead.peekToken().isKeyword("default") {

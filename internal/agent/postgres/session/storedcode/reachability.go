@@ -89,7 +89,7 @@ func findEffects(definitions []*sqlscan.Summary, statelessNames []string) map[en
 		if definition.AssignsStringSyntax {
 			addEntries(definition, 0, effectStringSyntax, codeEffect{})
 		}
-		if len(definition.Thresholds) > 0 {
+		if slices.ContainsFunc(slices.Collect(maps.Keys(definition.Thresholds)), sqlscan.IsThreshold) {
 			addEntries(definition, 0, effectThreshold, codeEffect{})
 		}
 		for _, action := range definition.CommitActions {
