@@ -1,6 +1,7 @@
 package pgdata
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -61,13 +62,42 @@ func (l Log) SummarizeForks() error {
 	return err
 }
 
-// SummarizeAsRewritten makes an incremental backup that crosses the last promotion hold every file whole. It writes a summary of the
-// previous timeline in which each database has relation number 0, as after a CREATE DATABASE that copies files.
+// SummarizeAsRewritten makes an incremental backup that crosses the last promotion hold every file whole.
 func (l Log) SummarizeAsRewritten(dataDirectory string) error {
 	_, ancestors, err := ReadNewestHistory(l.Directory)
 	if err != nil || len(ancestors) == 0 || !l.HasSummaryDirectory() {
 		return err
 	}
+	return l.writeRewriteSummary(dataDirectory, ancestors[len(ancestors)-1])
+}
+
+// SummarizeBackups makes an incremental backup of a standby hold every file whole if it builds on a backup before replayed,
+// unless the log shows that the primary has ended no backup since scanned. scanned may be zero.
+func (l Log) SummarizeBackups(ctx context.Context, dataDirectory string, scanned, replayed domain.Position) error {
+	const recordInfoBackupEnd = 0x50
+	if scanned.Timeline == replayed.Timeline {
+		reader := l.NewReader(replayed.Timeline)
+		defer reader.Close()
+		for record := range reader.ReadRecords(scanned.LSN, replayed.LSN) {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if record.resourceManager == resourceManagerXLOG && record.info == recordInfoBackupEnd {
+				break
+			}
+			scanned.LSN = record.End
+		}
+		// A restarted standby replays the same log again.
+		if scanned.LSN >= replayed.LSN {
+			return nil
+		}
+	}
+	return l.writeRewriteSummary(dataDirectory, replayed)
+}
+
+// writeRewriteSummary writes a summary of the timeline up to end in which each database has relation number 0, as after a
+// CREATE DATABASE that copies files.
+func (l Log) writeRewriteSummary(dataDirectory string, end domain.Position) error {
 	content := binary.NativeEndian.AppendUint32(nil, summaryMagic)
 	for _, pattern := range relationDirectoryPatterns {
 		directories, err := files.Glob(dataDirectory, pattern)
@@ -81,8 +111,7 @@ func (l Log) SummarizeAsRewritten(dataDirectory string) error {
 			content = append(content, make([]byte, 16)...)
 		}
 	}
-	fork := ancestors[len(ancestors)-1]
-	path := filepath.Join(l.Directory, SummaryDirectoryName, fmt.Sprintf(summaryNameFormat, uint64(fork.Timeline), 0, uint64(fork.LSN)))
+	path := filepath.Join(l.Directory, SummaryDirectoryName, fmt.Sprintf(summaryNameFormat, uint64(end.Timeline), 0, uint64(end.LSN)))
 	if files.IsPresent(path) {
 		return nil
 	}
