@@ -17,4 +17,4 @@ Nothing stores at which forks the primary before had no checksums. A replica onl
 promotion is a full one for such a database. A marker file in the data directory would have been simpler to pass on, but `pg_rewind` removes it.
 
 The summary covers the whole previous timeline and ends at the fork. On the new timeline, the summarizer would have resumed at its end, which need not begin a record.
-No summary can help a chain that changes from a server without checksums to a standby with them, since no promotion lies between; the manual says to use the primary.
+A chain that changes from a server without checksums to a standby with them is [L80](L80-incremental-backup-of-a-converted-standby.md).

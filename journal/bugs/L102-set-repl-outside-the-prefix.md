@@ -14,11 +14,15 @@ The prefix's tables now hide their metatables, and its `_G` contains itself; the
 ## Open, with D93: code that a direct client has loaded
 
 Redis 7 returns no script's text, so the gate can neither prefix such a script (L102) nor load it at the next primary (D93). A library gets its prefix at the adoption and at each promotion.
-`TestAScriptThatWasLoadedDirectlyCannotKeepAWriteFromTheReplicas` and `TestAHandoffKeepsAScriptThatWasLoadedDirectly` are the expected failures. None of these options was built.
+`TestAScriptThatWasLoadedDirectlyCannotKeepAWriteFromTheReplicas` and `TestAHandoffKeepsAScriptThatWasLoadedDirectly` are the expected failures. These options were not built.
 
 | Option | Obstacle |
 |---|---|
 | Answer `NOSCRIPT` for a digest that the gate does not know | A client that loads its scripts once, or calls them in `MULTI`, would fail from the adoption on, although few scripts call `set_repl`. |
 | Treat the agent's direct connections as sessions | It would cover loads after `onboard`, on the plain port. It misses the usual case, a load before the adoption, and changes what an administrator's connection may do. |
 | Read the text from the server's memory | It needs the layout of each version's dictionary, or a search of all data. |
-| Valkey's `SCRIPT SHOW` | It covers only Valkey, and puts a call of the agent before a client's request. It is the next thing to try. |
+| Valkey's `SCRIPT SHOW` before the call | It would put a call of the agent before a client's request, and so block a session loop behind a slow script. |
+
+**D93 on Valkey is fixed for the scripts in use.** The gate notes up to 4,096 unknown digests, and a handoff's preflight and seal fetch their text with `SCRIPT SHOW`. From then on they count as loaded through a proxy, with their prefix.
+`TestAHandoffKeepsAScriptThatWasLoadedDirectlyAndCalledThroughTheGate` passes on Valkey 9.1, and is an expected failure on Redis 7.0. It costs one local round trip there, while clients call such scripts.
+No server lists its scripts, so one that no client has called through a proxy is still lost.

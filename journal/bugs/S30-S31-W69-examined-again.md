@@ -10,5 +10,8 @@ No check of credentials can therefore bind an admin; the approval binds the othe
 **W69: a handoff changes `'now'` in a prepared statement.** So does PostgreSQL: on a direct connection to version 15, `EXECUTE` returned one value twice, and a later one after another session's `ANALYZE` of the table.
 **Temporary `ctid` values** change only for a session that has read none, and that is closed before it can ([W49](W49-temporary-ctid-changes.md)).
 
-What stays open as W69 is the seventh digit of a floating-point setting, where the agent may not read the server's memory. The thresholds of `pg_trgm` are exact or close the session, and the built-in settings change no result but that of `EXPLAIN`
-(`TestAPlannerCostKeepsItsDigitsWithoutAccessToTheServersMemory`). The server shows six digits of any value, so the only alternative is to close each session with a computed one.
+What remained of W69 was the seventh digit of a floating-point setting, where the agent may not read the server's memory. The thresholds of `pg_trgm` were restored from the literal in the session's SQL, and the server's own
+settings now are too (`TestAPlannerCostKeepsItsDigitsWithoutAccessToTheServersMemory`). That costs one pattern match for each such `SET`.
+
+A computed value, and a setting of another module, stay open; that test has the expected failure. The server shows six digits of any value, and no statement compares a setting exactly. The only alternative is to close each such session,
+also for a value such as 1.1 from a parameter, although the server's own settings change no result but that of `EXPLAIN`.

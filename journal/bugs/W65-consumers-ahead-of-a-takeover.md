@@ -7,3 +7,7 @@
 - **Rejected:** Moving the survivor's log beyond the lost site's, whose end is unknown and, in a link cut, unbounded. Dropping the slots, which loses changes for every consumer that is behind.
 - **Test:** `TestAConsumerThatIsAheadOfATakeoverSkipsNoChange`, with an expected failure for the open part.
 - **Cost:** The direct listener parses the message headers of a logical replication connection.
+
+**No fix is possible for the open part while consumers read during a link cut.** A second model examined it. Take two runs that differ only in what the consumer has read from the lost site. The survivor has the same files and gets the same
+request in both, so it sends the same commits at the same positions, and the second consumer can have read beyond any of them. Its position would be bounded only if the owner stopped its consumers a fixed distance ahead of the other site,
+which makes every long link cut an outage of change capture. Refusing each first read after a takeover stops the consumers that are behind, too, and one that retries gets past it. Neither was built.

@@ -65,6 +65,12 @@ func testAnIncrementalBackupOfACopyWithNewChecksums(e *estate) {
 	e.runScript(setupFunctions + `create_primary; pg_checksums -D data0 --disable || true; configure_address 0 data0/postgresql.conf
 		echo summarize_wal=on >> data0/postgresql.conf; pg_ctl -D data0 -l log0 start; create_schema $PORT0; pg_basebackup -h $PWD -p $PORT0 -c fast -N -D full`)
 	e.runCommand(0, "adopt", "--wait-for-seeding")
+	// A standby refuses the backup before its next restartpoint. template0 does not change, so its files show whether a backup is whole.
+	e.runScriptOn(e.waitUntilHealthy(), `pg_basebackup -h $PWD -p $PORT -c fast -N -D later
+		until [[ -e standby/base/4/1259 && -e standby/backup_manifest ]]; do
+			rm -rf standby; sleep 0.5; psql -h $PWD -p $PORT -qc CHECKPOINT; psql -h $PWD -p $PORT3 -qc CHECKPOINT
+			pg_basebackup -h $PWD -p $PORT3 -c fast -N -D standby -i later/backup_manifest || true
+		done`)
 	e.runCommand(0, "resource handoff", "--to", "ridge")
 	e.runScriptOn(e.waitUntilHealthy(), "pg_basebackup -h $PWD -p $PORT -c fast -N -D incremental -i full/backup_manifest")
 	output := e.runScript(`pg_combinebackup -N -o restored full incremental; : > restored/postgresql.auto.conf

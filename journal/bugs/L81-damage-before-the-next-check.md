@@ -1,0 +1,15 @@
+# L81: a replica with undetected damage can win an election (partly open)
+
+- **Found by:** A model, by reading; a second one reproduced the part on `pg_xact`.
+- **Symptom:** A replica whose `pg_xact` had a zeroed page passed every check. Once promoted, it would treat those commits as aborted.
+- **Cause:** The passes of [L10](L10-lost-tablespace.md) read only relations, and `pg_xact` has no checksums.
+- **Fix:** Each pass begins with `pg_xact`. Every transaction before the oldest active one of a replica's last checkpoint has its final status in that replica's files. The three replicas count the commits among the
+  transactions for which that holds on all. A replica is copied if it has fewer than both peers, which agree, in two reads 1 s apart.
+- **Rejected:** Comparing hashes. A copy repeats a zeroed page, and two damaged replicas would then outvote the intact one.
+- **Test:** `TestAPassFindsAZeroedCommitLog`, `TestOpenAndAbortedTransactionsAreNoDamageOfTheCommitLog`, on PostgreSQL 15 and 18.
+- **Cost:** 256 KiB for each million transactions, on the replica and one peer, in each pass. A peer of 8fd8432b gives no count, so nothing is compared with it.
+
+**Open, and no fix is possible:** the time until the next check. Damage can follow any read, and an election cannot read 2 TB within its seconds. A zeroed page passes PostgreSQL's own checks
+(`TestAPageThatIsZeroedAfterAPassGivesNoWrongAnswer`). Shorter pauses only narrow that time.
+
+**Open, and not attempted:** MySQL's pages; a missing segment of `pg_xact`, which fails its readers; an abort that has turned into a commit; and `pg_multixact`.
