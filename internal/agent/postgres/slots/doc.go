@@ -22,5 +22,5 @@
 // Copies advance every second. Standbys restart for a new slot one of each site at a time, as does one that was rewound or
 // copied. Its readers move first, for which an open transaction has 2.5 s. A handoff waits up to 15 s for each copy. If no WAL
 // sender is left for a standby of the primary's site, the agent closes the newest consumer's connection. Each slot has a row in
-// pg_replication_origin. A detach drops the copies, and leaves the primary's slots.
+// pg_replication_origin, and a drop while that is locked sets the comment on pg_global. A detach drops the copies, and leaves the primary's slots.
 package slots
