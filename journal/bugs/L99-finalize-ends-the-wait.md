@@ -14,3 +14,6 @@
 - **Fix:** A site that takes the migration state by force stores the resources of a running finalization as `seized_finalization`. A report shows no wait for them until the other site has stored that state.
 - **Test:** `TestATakeoverReportsTheLossOfAFinalizationThatAnEarlierCommandHasEnded`, `TestAnInterruptedFinalizationEndsNoWaitOnceTheOtherSiteHasAnswered`.
 - **Cost:** One optional field, which a control node of 8fd8432b drops.
+
+A second model cut a lab's link, with a round trip of 500 ms, just after `finalize` had begun, and then ran `site takeover --stateless` at the source. The dry run of the full takeover reported `recent_writes` for both databases.
+The owner had declined the finalization there, so that errs on the safe side. Without the delay, the finalization ended before the cut, and the source declined both takeovers. The moment between the two was not hit.

@@ -17,3 +17,5 @@
 
 **Open.** The drain holds neither a direct client nor a background worker. Its first use between the drain and the seal is not checked (`TestAnExtensionThatADirectClientFirstUsesJustBeforeTheSeal`),
 and by reading a listener can miss its `NOTIFY`, which was not reproduced. Also by reading, a commit that is logged before the preflight and waits for a standby throughout it escapes both checks. A move within a site has no such recheck.
+
+A second model read the fix, for a new or a dropped database, a record at a page boundary and WAL that is gone, and found nothing. It ran no lab with differing hosts.
