@@ -74,3 +74,57 @@ The longest single gap was 5.9 s. There were 12 elections, all of primaries that
 
 `adopt --all` worked in the inventory's order, so at a tenth all concurrent copies left one host and shared its budget for background work. A copy of 39 MB took 1.5 s alone, and up to 35 s there.
 Concurrent resources are now far apart in the inventory.
+
+## After: the full size at bd30425c
+
+The changes are in [batch-barrier.md](batch-barrier.md), [preparation-tail.md](preparation-tail.md), [hold-to-promotion.md](hold-to-promotion.md), [fleet-wake-ups.md](fleet-wake-ups.md) and
+[client-delay.md](client-delay.md). One run, with the same estate and load. **It had other hosts, with less steal time, and its plan had batches of 101, 135 and 108 resources,** so the two runs do not show the changes' gain. The next section does.
+
+**Every batch moved at its first command, and the checkout's returned.** No answer was wrong, in 21.2 million requests, and no check of P4 failed. There was no election.
+
+| | Before | After | Limit | Goal |
+|---|---|---|---|---|
+| Cutovers that moved their batch | 2 of 6 | 4 of 4 | | |
+| A cutover | 14.4, 14.7 s | **7.8, 7.7, 9.8, 5.3 s** | 1.0 s | 2.5 s |
+| The rollback | 14.3 s | **6.5 s** | 1.0 s | 2 s |
+| From `hold` to the end, in cutovers: median; last | 599 ms; 3.6 s | **487 ms; 1.8 s** | 80 ms | 160 ms; 500 ms |
+| The last `warm` of a cutover | 13.4 s | **3.2 s** | | 2 s |
+| Longest probe of a database that moved: median; worst | 409 ms; 6.0 s | 229 ms; 1.7 s | | |
+| The same in other batches | 201 ms; 4.0 s | 85 ms; 1.6 s | | |
+| Failed requests during the moves | 2.8% of the run's | **0.17%** | | 0.01% |
+| Cores in proxies and agents for 10,000 requests/s | 19.3 | **15.1** | about 6 | 10 |
+| Adoption | 191 s | 118 s | | |
+
+The first cutover, of 101 resources, in milliseconds. `catch_up` now runs before and after `rendezvous`.
+
+| Phase | Duration: 50% | 90% | Last | Ended: 50% | 90% | Last | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| `preflight` | 90 | 174 | 310 | 90 | 174 | 310 | |
+| `warm` | 67 | 261 | **3,178** | 170 | 445 | 3,336 | More work: the logins of the busiest database, by reading |
+| `checkpoint` | 15 | 33 | 123 | 188 | 464 | 3,349 | |
+| `rendezvous` | **3,384** | 3,545 | 3,993 | 3,641 | 3,728 | 4,244 | Waiting for that one `warm` |
+| `catch_up`, `arm` | 144, 35 | 341, 85 | 2,133, 456 | 3,763 | 3,881 | 5,386 | One source host, which its agent had found slow |
+| `hold` | **265** | 296 | 1,091 | 4,010 | 4,129 | 5,678 | The same host |
+| `seal`, `confirm` | 16, 37 | 34, 61 | 116, 127 | 4,074 | 4,202 | 5,738 | |
+| `release`, `verdict` | 27, 26 | 66, 41 | 75, 104 | 4,148 | 4,313 | 5,775 | |
+| `promote` | 74 | 220 | 1,156 | 4,226 | 4,640 | 5,864 | A target host with 37% steal time |
+| From `hold` to the end | **482** | 792 | 1,619 | | | | |
+
+| Hosts, during the moves | User code | Kernel | Disk wait | Stolen | Idle |
+|---|---|---|---|---|---|
+| Data | 10% | 21% | 2% | 11% | **58%** |
+| Services | 14% | 24% | 0% | 10% | 52% |
+| Control | 9% | 13% | 0% | 8% | 70% |
+
+`hold` had not changed, although it had at a tenth. At full size the plan's hold groups spanned nearly whole batches. That was fixed afterwards, and **the fix has run only at a tenth.**
+
+### The highest rate
+
+After the last move, further generators raised the rate from 60,000 to 120,000 requests/s in 70 s, with every resource at one site. No answer was wrong, and no primary changed.
+
+| Offered, requests/s | 65,000 | 73,000 | 81,000 | 90,000 | 104,000 | 120,000 |
+|---|---|---|---|---|---|---|
+| Failed, in that second | 0.03% | 0.2% | 0.7% | 3.3% | 1.6% | 5.5% |
+| Mean latency, ms | 149 | 247 | 395 | 669 | 820 | 1,090 |
+
+Busy cores rose only from 490 to 590 of 1,400, since wake-ups are shared at a higher rate. The logged errors were mostly services' timeouts and generators' limits of open requests, which fits full pools. Ten seconds after the ramp, 0.1% failed.
