@@ -15,7 +15,7 @@ A tenth comes first. It gives the cores for each request, and so the smallest nu
 ## The answers
 
 1. P1 to P3 held: 0 wrong answers in 41.8 million requests and 4.7 million probes. P4 did not, by far, and no batch moved at 60,000 requests/s.
-   [scale.md](../docs/design/scale.md#on-separate-machines) has the table.
+   The table is [below](#the-figures).
 2. Not answered. The tenth reached 9,000 requests/s without an error, with its batches at different sites. The ramp at full size was given up for lack of time.
 3. No: 318 databases opened within 12 s of the command's start, and two after 35 and 41 s. The one that was traced had two of its three replicas on starved hosts, and needed three elections.
 
@@ -74,3 +74,34 @@ Four hosts' disks of 8 GiB ran short, and their agents removed 246 old WAL segme
 - The rehearsal could not show the DNS limit or the audit log's conflict, and its slow adoption should have been fixed before the full size: it took a third of the time.
 - Three batches were chosen to save time. They made every cutover depend on nearly every host.
 - The probe still cannot tell a hold from a slow host. It was left as it is, so both runs count as failed.
+
+## The figures
+
+| | A tenth | Full size | Goal |
+|---|---|---|---|
+| Services; databases; resources in a batch | 184; 32; 13 and 22 | 1,811; 320; 55 to 156 | |
+| Data hosts; service hosts, at each site | 6; 4 | 54; 34 | |
+| Requests/s while batches moved | 6,000 | Undone at 60,000; two moved at 30,000; the last two without load | 60,000 |
+| Lost, doubled or stale answers | 0 in 5.0 million | 0 in 41.8 million | 0 |
+| Failed requests away from a fault | **8,672** | **439,337** | 0 |
+| Stall of a probe: median; p99 | **5.5 s; over 20 s** | **6.4 s; over 20 s** | 125 ms; 500 ms |
+| Violations of P4's check; handoffs | **52**; 52 | **1,005**; 1,069 | 0 |
+| Longest write request at the ingress around a handoff: median; p99 | 1.0; 9.6 s | 0.7; 11.5 s | |
+| Rollback of routing, at the clients; of the pinned checkout | 71 ms; 1.2 s | 225 ms; **4.5 s** | 0.5 s; 3 s |
+| Rollback of the batch's ownership | **11.8 s** | **10.9 s** | 3 s |
+| Cores in proxies and agents for 10,000 requests/s, before the move | **20.5** | **16** | 5, at a lighter mix |
+| Busiest control node | 0.3 cores, 208 MiB | **1.4 cores**, 482 MiB | 1 core, 1 GiB |
+| Highest rate | 9,000 without an error, and 14,700 answered | 59,500 of 60,000 answered; not raised further | |
+| Takeover, until a database's first write: median; p99; worst | | 4.7; 15.5; **43 s** | 30 s |
+
+A probe sends 50 writes a second on two connections, so its queue grows whenever a write takes over 40 ms, with or without a handoff. On these hosts the mean request
+took 290 to 440 ms before anything moved, and 1% failed. A cutover is undone if one of its resources cannot move, so with 130 databases on such hosts it took up to nine attempts.
+
+**Faults.** Both runs had a power loss of a data host, a killed control leader and a link cut of 6 s, all during an analysis, which then rolled its batch back. The full size also had a host
+slowed by busy loops. The tenth switched north off after the move, and served on without an error after the first second. The takeover followed a power loss of all of ridge at 30,000 requests/s.
+
+**What was real.** Data and service hosts had 8 cores. Each database had three PostgreSQL 15.18 servers at each site, with fsync on and 16 MB segments. A power loss dropped unsynced writes.
+The link had 9 ms RTT and 1 Gbit/s, or a tenth of that. The default analysis passed the first batch at 5% and 20% at the full rate in both runs, and at 100% at the tenth.
+
+**What was not.** The other steps skipped the analysis. A database held 64 MiB, and seeding had all but ended before the first cutover. Traffic went through tunnels that used the hosts' cores.
+The full size was never finalized or run without north.

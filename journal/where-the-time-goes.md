@@ -128,3 +128,47 @@ After the last move, further generators raised the rate from 60,000 to 120,000 r
 | Mean latency, ms | 149 | 247 | 395 | 669 | 820 | 1,090 |
 
 Busy cores rose only from 490 to 590 of 1,400, since wake-ups are shared at a higher rate. The logged errors were mostly services' timeouts and generators' limits of open requests, which fits full pools. Ten seconds after the ramp, 0.1% failed.
+
+## Old against new, at a tenth
+
+Seven runs on the same 29 machines, in the order 8fd8432b, 73a6c4c9, new, and then 8fd8432b and new twice more. "New" is bd30425c with the fix of the hold groups and the repeated rendezvous after a change of the target.
+Each has four cutovers and one rollback, of 8 to 15 resources. No answer was wrong in any run, and there was no election.
+
+| Each run | 8fd8432b | 73a6c4c9 | New | Goal |
+|---|---|---|---|---|
+| Steal time of the data hosts during the moves, % | 10, 4, 6 | 4 | 4, 7, **13** | |
+| `hold` in cutovers: median, ms | 124, 184, 93 | 94 | **9, 9, 13** | |
+| From `hold` to the end: median, ms | 295, 384, 271 | 288 | **209, 140, 168** | 160 |
+| The same: last, ms | 1,576, 738, 666 | 616 | 408, 424, 1,018 | 500 |
+| The last `warm` of a cutover, s | 20.7, 0.4, 0.8 | 0.4 | 0.3, 0.2, 1.5 | 2 |
+| The fastest cutover, s | 2.6, 2.1, 3.3 | 2.5 | 1.9, 1.8, 2.6 | 2.5 |
+| The slowest, s | 24.4, 3.9, 4.9 | 4.1 | 2.2, **9.8**, **14.3 (undone)** | 2.5 |
+| The rollback, s | 2.4, 3.2, 2.7 | 1.7 | 1.9, 2.4, **5.8** | 2 |
+| Longest write at the ingress around a handoff, s | 4.9, 0.7, 4.4 | 0.8 | 0.7, 0.5, **10.8** | 2 |
+| Failed requests during the moves, % | 4.4, 0, 0.05 | 0 | 0, 0, **1.6** | 0.01 |
+| Cores in proxies and agents for 10,000 requests/s | 21.3, 20.9, 21.4 | 23.5 | **17.8, 17.8, 18.8** | 10 |
+
+The typical handoff and the CPU time are better in every pair. **The tail is not shown to be better:** each version had one bad run, and the hosts changed from minute to minute.
+
+- The second new run had three false declines of one database (T60).
+- In the third, one source host lost 57% of its time, and requests already failed before the first command. Two of its databases did not drain, so the first cutover was undone; its repetition moved the batch.
+  The check of P4 failed for three databases, whose gaps added up to 5.6 to 11.7 s, against 8.9 s for one that did not move. The longest single gap was 2.6 s. The check of the rollback failed too: the source site
+  confirmed no checkout that began after the last one at the target, before the next command. That was not traced.
+
+After that run, the rate rose from 6,000 to 18,000 requests/s in 60 s. None failed up to 13,000, which is 2.2 times the nominal rate, against 1.1 times at full size. At 15,000, a third failed for some seconds, and calls fell back to the other site.
+So the highest rate does not grow with the machines. The estate's busiest database grows with the rate, and a larger cluster always has a starved host.
+
+Adoption took 14 to 48 s with the new order and 20 to 38 s at 8fd8432b, which has the old one, so **its gain is not shown.** The 129 s at 73a6c4c9 also had the new order.
+
+## What stands in the way
+
+| Goal | Obstacle | Measurement |
+|---|---|---|
+| A cutover of 130 in 2.5 s | Every member waits for the busiest database's logins at its target. They should be done during the earlier stages, which fails on a busy server. | `warm`: 90% in 0.3 s, the last in 1.2 to 3.2 s |
+| The same | The drift check and the wait for the backlog's measurement, during which no write is held | A command took 1.9 to 3.9 s longer than its last member |
+| A rollback in 2 s | The same logins, since the former primary restarts without sessions | 90% had ended after 2.2 s, and the last after 5.8 s |
+| 160 ms from `hold` to the end | Twelve round trips within a site and two on the link. At full size, 130 handoffs also share the site stores. | 140 to 209 ms at a tenth. `confirm` and `release` took 81 and 99 ms with 135 members, and 37 and 27 ms with 101. |
+| 500 ms for the last, and 0.01% failed | A starved source: only it can drain and read its sessions, and a move off it needs the same | The last members above; T35 |
+| 10 cores | System calls for each message, and each replica's fixed cost | [fleet-wake-ups.md](fleet-wake-ups.md) |
+
+**Not tried:** faults at full size, the default analysis, one batch of all databases on separate machines, and 1,000 proxies. The 73 ms stall on one quiet machine has not been measured again.
