@@ -5,8 +5,8 @@
 **Cause.** A gate's notice covered every resource of its batch, from a time when all of them held writes at once. They have since taken turns. Each database therefore waited for the open checkouts,
 which outlast the notice on slow hosts, and new checkouts were held again for each database until their own had moved.
 
-**Fix.** A notice covers the plan's hold group. A proxy watches only the gates of the groups that it has pinned a call to.
+**Fix.** A notice covers the plan's hold group, or only its own resource if that group has more than six. A proxy watches only the gates of the groups that it has pinned a call to.
 
-**Cost.** None measured. A plan that was written by hand and has no `hold_groups` keeps the whole batch.
+**Cost.** In a large group, a pinned call can stop at another store's gate, and then finish across the link. A plan that was written by hand and has no `hold_groups` counts each batch as one.
 
-**Test.** `TestHoldGroupsFollowThePlan`
+**Test.** `TestHoldGroupsFollowThePlan`, `TestTheMembersOfALargeHoldGroupHoldOnlyTheirOwnCalls`

@@ -241,7 +241,7 @@ func (e *Engine) hasUnsavedTail(end domain.Position) bool {
 
 // Preflight implements engine.Engine.
 func (e *Engine) Preflight(ctx context.Context) error {
-	// The seal would interrupt a rewind, which then turns into a full copy.
+	// The seal would interrupt a rewind, which then repeats its fetch.
 	for deadline := time.Now().Add(repairWaitTimeout); e.Downstreams.HasReplicaInRepair() && time.Now().Before(deadline); {
 		if err := clock.Sleep(ctx, repairPollInterval); err != nil {
 			return err

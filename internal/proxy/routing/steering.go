@@ -15,6 +15,10 @@ import (
 // for the slowest open one and then for its turn, which takes about as long. See journal/hold-to-promotion.md.
 const minHeldLinkTime = 60 * time.Millisecond
 
+// maxHoldGroupSize is the most resources whose handoffs hold each other's pinned calls. The planner joins the stores of
+// overlapping requests, so a call uses few members of a larger group, and would wait for the slowest handoff of them all.
+const maxHoldGroupSize = 6
+
 // Call is one HTTP request to a service.
 type Call struct {
 	Service string
@@ -148,6 +152,11 @@ func indexHoldGroups(inv *inventory.Inventory, plan domain.Plan) map[string][]st
 		merged = slices.Compact(merged)
 		for _, resource := range merged {
 			groups[resource] = merged
+		}
+	}
+	for resource, group := range groups {
+		if len(group) > maxHoldGroupSize {
+			groups[resource] = []string{resource}
 		}
 	}
 	return groups

@@ -151,6 +151,19 @@ func TestHoldGroupsFollowThePlan(t *testing.T) {
 	}
 }
 
+func TestTheMembersOfALargeHoldGroupHoldOnlyTheirOwnCalls(t *testing.T) {
+	for groupSize, expectedSize := range map[int]int{6: 6, 7: 1} {
+		inv, group := newInventory(), []string{"orders-db"}
+		for index := range groupSize - 1 {
+			group = append(group, fmt.Sprint("db-", index))
+			inv.Resources = append(inv.Resources, inventory.Resource{Name: group[index+1]})
+		}
+		steering := routing.NewSteering(inv, "north", routing.NewTable(inv, "north"), api.Snapshot{Plan: &domain.Plan{HoldGroups: [][]string{group}}})
+		require.Len(t, steering.ListHoldGroup("orders-db"), expectedSize)
+		require.Contains(t, steering.ListHoldGroup("orders-db"), "orders-db")
+	}
+}
+
 func TestOnlyAnOperationThatIsKnownToBeFastAcrossTheLinkSkipsHolds(t *testing.T) {
 	inv := newInventory()
 	inv.Services = []inventory.Service{{Name: "orders"}}
