@@ -33,6 +33,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Where a batch's time goes](where-the-time-goes.md)
 - [Write stall](write-stall.md)
 - [The floor of the write stall](stall-floor.md)
+- [From the hold to the new primary's first write](hold-to-promotion.md)
 - [The peer in the write stall benchmark](stall-peer.md)
 - [Measuring and predicting the stall](stall-reporting.md)
 - [Long transactions](long-transactions.md)

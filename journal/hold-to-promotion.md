@@ -39,7 +39,27 @@ The longest ones all had their new primary on one of a few starved hosts.
 
 ## Result
 
-RESULT
+One build had a switch for each change, and one cluster alternated between the variants in four rounds. Times are the median, 90% and last in ms. No answer was wrong in 11,900 requests.
+
+| 16 handoffs each, no plan | `release` | `promote` | From `hold` to the end |
+|---|---|---|---|
+| All changes | 19, 22, 29 | 69, 83, 104 | **203, 235, 294** |
+| Four exchanges for the timeline | 19, 21, 21 | 103, 134, 205 | 251, 341, 369 |
+| Transitions through a follower, which the first node is two times in three | 29, 41, 49 | 76, 132, 134 | 253, 284, 286 |
+| The padding is read | 20, 21, 22 | 65, 92, 99 | 204, 232, 242 |
+| Positions are polled throughout | 20, 24, 31 | 68, 95, 96 | 210, 256, 271 |
+| None of the four | 30, 33, 39 | 93, 120, 123 | **258, 285, 315** |
+
+The gains do not add up, so the noise is about 30 ms. The padding and the polling gain no time while cores are idle; they are kept for their CPU time, which comes from one profile each, of four handoffs.
+
+| 8 handoffs each, of a database outside the checkout's group | `hold` | From `hold` to the end |
+|---|---|---|
+| All changes | 31, 103, 103 | 269, 333, 333 |
+| Every pinned operation is held | 40, 262, 262 | 281, 593, 593 |
+| And the notice covers the batch | 216, 322, 322 | 531, 805, 805 |
+
+On separate machines, at a tenth, one run each on the same hosts gave a `hold` of 9, 31 and 271 ms against 94, 125 and 228 at 73a6c4c9. From `hold` to the end took 209, 287 and 408 ms against 288, 473 and 616.
+That includes all other changes between the two commits. **The median's target of 160 ms is missed.**
 
 ## What failed
 
