@@ -171,4 +171,17 @@ Adoption took 14 to 48 s with the new order and 20 to 38 s at 8fd8432b, which ha
 | 500 ms for the last, and 0.01% failed | A starved source: only it can drain and read its sessions, and a move off it needs the same | The last members above; T35 |
 | 10 cores | System calls for each message, and each replica's fixed cost | [fleet-wake-ups.md](fleet-wake-ups.md) |
 
-**Not tried:** faults at full size, the default analysis, one batch of all databases on separate machines, and 1,000 proxies. The 73 ms stall on one quiet machine has not been measured again.
+**Not tried:** faults at full size, the default analysis, one batch of all databases on separate machines, and 1,000 proxies.
+
+## One quiet machine
+
+8fd8432b and 7ecb1781, alternately on 32 idle cores. The host delayed the first run of reads and the third run of stalls at 8fd8432b, and one command failed in the latter.
+
+| Each run | 8fd8432b | 7ecb1781 |
+|---|---|---|
+| `bench/stall -handoffs 8 -window 1.5s`: median stall, ms | 94, 84, 93 | 87, 81, 80 |
+| The same: worst, ms | 194, 89, 586 | 96, 86, 123 |
+| `bench/database`: pgbench reads, thousands a second | 48, 77, 78 | 70, 70, 74 |
+| The same: TPC-B | 3.2, 3.6, 3.8 | 3.8, 3.7, 3.8 |
+
+The stall is no worse. **The highest rate of reads is probably 5 to 10% lower,** which fits the event loops' later growth. `make bench`, whose median stall was 73 ms, was not run.

@@ -18,6 +18,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 const (
@@ -108,15 +109,32 @@ func TestARunningVacuumContinuesAndStillExcludesNewStatistics(t *testing.T) {
 	require.NoError(t, primary.QueryRow(t.Context(), "SELECT"+vacuumSource+" AND pid = $1", vacuumPID).Scan())
 
 	t.Log("the vacuum ends before a standby has planned its query")
-	owner := connectAndExecute(t, server, "SET lock_timeout = 10")
-	var creationError error
+	owner := connectAndExecute(t, server, "SELECT")
+	var lockError error
 	interceptRequests(comparison.Standbys[0], "WHERE ctid", sync.OnceFunc(func() {
 		_, err := owner.Exec(t.Context(), "SELECT pg_terminate_backend($1, 60000)", vacuumPID)
 		assert.NoError(t, err)
-		_, creationError = owner.Exec(t.Context(), "CREATE STATISTICS sums ON (n + 1) FROM large")
+		// This is the lock of CREATE STATISTICS. The comparison would give way to a request that waits.
+		_, lockError = owner.Exec(t.Context(), "SELECT; LOCK large IN SHARE UPDATE EXCLUSIVE MODE NOWAIT")
 	}))
 	requireEqualRows(t, comparison, 40000)
-	require.ErrorContains(t, creationError, "55P03")
+	require.ErrorContains(t, lockError, "55P03")
+}
+
+// A standby that replays the statistics before it plans its query runs their expression as the superuser.
+func TestKnownBugStatisticsCanBeCreatedBeforeALateStandbyHasPlanned(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	comparison := newComparison(t, server, connectAndExecute(t, server, largeTableSQL))
+	comparison.RangeSize = testRangeSize
+	owner := connectAndExecute(t, server, "SET lock_timeout = '30s'")
+	var isCreated atomic.Bool
+	interceptRequests(comparison.Standbys[0], "WHERE ctid", sync.OnceFunc(func() {
+		_, err := owner.Exec(t.Context(), "CREATE STATISTICS sums ON (n + 1) FROM large")
+		isCreated.Store(err == nil)
+	}))
+	requireEqualRows(t, comparison, largeRowCount)
+	knownbug.Expect(t, "S37", isCreated.Load(), "the guard gave way before a standby had planned its query")
 }
 
 func TestNoRangeRunsAFunctionOfAUserAsTheSuperuser(t *testing.T) {
