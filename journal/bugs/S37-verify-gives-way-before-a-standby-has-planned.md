@@ -1,13 +1,21 @@
-# S37: `verify` gives way to new statistics before a standby has planned its query (open)
+# S37: `verify` gave way to a schema change before a standby had planned its query
 
-**Found** by CI, as a failure of `TestARunningVacuumContinuesAndStillExcludesNewStatistics` under the race detector. It repeated in 28 of 160 runs, 40 at a time. The code has not changed since 8fd8432b.
+- **Found by:** CI, as a failure of `TestARunningVacuumContinuesAndStillExcludesNewStatistics` under the race detector, in 28 of 160 runs. The code was that of 8fd8432b.
+- **Symptom:** A standby whose query arrived late ran a user's function as the superuser: through new statistics, through a view that had taken the table's name, or through a function that had taken the name of `bt_index_check`.
+- **Cause:** The guard's locks on the primary exclude those changes. The comparison releases them for any session that waits, without waiting for the standbys. The change could then overtake the query.
+- **Fix:** The WAL now orders the two. A standby's reader takes a shared lock on the view `pg_config` before it gets such a query. Before an early release, the primary takes an exclusive one, which PostgreSQL logs.
+  The standby replays nothing behind that record until the reader's scan or session has ended, after which the query cannot run. If another session holds the view's lock for 0.9 s, the guard stays until the standbys have answered.
+  A failed query no longer counts as planned.
+- **Test:** `TestALateQueryOfAStandbySeesNoSchemaChangeToWhichTheComparisonGaveWay` and `TestWithoutAReplayFenceTheGuardOutlastsALateQuery`, on PostgreSQL 15 and 18. Without the exclusive lock, all three functions ran as the superuser.
+- **Cost:** One more round trip for each scan that needs a plan or `amcheck`. After an early release, a standby's replay waits for the cancellation of its query, as it already did for `ALTER TABLE`.
 
-**Cause.** The guard's lock keeps a table's owner from adding an expression that the superuser's plan would evaluate. The comparison also polls every 50 ms for a session that waits, releases its locks for it,
-and does not wait for the standbys then. A standby whose query is still on its way can replay the new statistics first. In all 8 traced failures, the comparison had given way within the test's
-lock timeout of 10 ms. With the query held back until the replay, a standby then ran a user's function as the superuser, in 39 of 41 runs.
+| Option, by reading | Obstacle |
+|---|---|
+| `SET ROLE` or `SET SESSION AUTHORIZATION` to the table's owner | A function can reset both. Only a `SECURITY DEFINER` function forbids that, and a standby cannot create one. |
+| A login as the owner | Owners are often `NOLOGIN`, and forced row security would hide rows. A role of the agent's own would have to read every table, and so have more rights than any owner. |
+| Checking the catalog on the standby, in the query's message | The planner accepts invalidations after the check. |
+| A timeout on the standby | It narrows the window, and delays each schema change by its length. |
 
-**Not fixed.** Keeping the guard until every standby has planned would let a silent standby delay a schema change without limit, and a timeout only narrows the window. Neither was built.
+**Limit.** A primary that crashes, or whose agent is killed, writes no such record. The agents then close the standby's connection. So the query would have to be in the socket of a server process that stays suspended through the whole failover or restart. That was not tried.
 
-**Tests.** The old test showed the bug only by chance. It now asks for the same lock with `NOWAIT`, to which the comparison cannot give way, so it still shows that the guard has the lock once the vacuum has ended.
-It no longer runs `CREATE STATISTICS` itself. `TestKnownBugStatisticsCanBeCreatedBeforeALateStandbyHasPlanned` does, as an expected failure.
-That test shows only that the statistics are created; a version that also required the function's notice failed by chance. A model that did not write the change found it as strict, with three mutations of the guard.
+The old test of the vacuum asks for the lock with `NOWAIT`, to which the comparison cannot give way. A model that did not write that change found it as strict, with three mutations of the guard.

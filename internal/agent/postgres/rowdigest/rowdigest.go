@@ -107,10 +107,9 @@ func (r *receiver) Write(message []byte) (int, error) {
 }
 
 // ComputeDigest runs statement, a COPY TO STDOUT in text format. The result is the same with and without NewReplyFilter on the path.
-// It calls onStart once, when the server has planned the statement or the call ends.
+// It calls onStart at the first row, which shows that the server has planned the statement.
 func ComputeDigest(ctx context.Context, connection *pgconn.PgConn, statement string, hostBudget *budget.Budget, onStart func()) (rowCount int64, digest string, err error) {
 	output := &receiver{rows: pacedHash{Hash: sha256.New(), ctx: ctx, budget: hostBudget}, onStart: sync.OnceFunc(onStart)}
-	defer output.onStart()
 	tag, err := connection.CopyTo(ctx, output, statement)
 	if output.digest == "" {
 		output.digest = string(output.rows.Sum(nil))

@@ -13,6 +13,7 @@
 // It runs no user's function as the superuser, and so plans no query of a relation whose index expressions or statistics
 // use a function, operator or domain that no superuser owns. It reads such a table whole, and skips such a materialized
 // view or table with stored generated columns. The same holds after ANALYZE or a schema change has locked it for 5 minutes.
+// A standby replays no later schema change before it has ended such a query (replayfence.go).
 // While it reads either of the last two, a new VACUUM and CREATE INDEX count as schema changes. If an index expression
 // relies on the application's search_path, amcheck checks only the structure of that table's expression and partial indexes.
 //

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -39,6 +40,8 @@ type guard struct {
 	mutex sync.Mutex
 	// endLockRequest, if set, returns once the connection is free.
 	endLockRequest func()
+	// hasPendingQuery is set while a standby can still plan a query that relies on the locks. A replay fence must then precede release.
+	hasPendingQuery atomic.Bool
 }
 
 func (g *guard) beginTransaction(ctx context.Context) error {
@@ -72,6 +75,7 @@ func (g *guard) requestLock(ctx context.Context, t table) <-chan error {
 func (g *guard) release(ctx context.Context) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.hasPendingQuery.Store(false)
 	if g.endLockRequest != nil {
 		g.endLockRequest()
 		g.endLockRequest = nil

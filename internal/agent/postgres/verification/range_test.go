@@ -18,7 +18,6 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 const (
@@ -119,22 +118,6 @@ func TestARunningVacuumContinuesAndStillExcludesNewStatistics(t *testing.T) {
 	}))
 	requireEqualRows(t, comparison, 40000)
 	require.ErrorContains(t, lockError, "55P03")
-}
-
-// A standby that replays the statistics before it plans its query runs their expression as the superuser.
-func TestKnownBugStatisticsCanBeCreatedBeforeALateStandbyHasPlanned(t *testing.T) {
-	t.Parallel()
-	server := testserver.StartPostgres(t)
-	comparison := newComparison(t, server, connectAndExecute(t, server, largeTableSQL))
-	comparison.RangeSize = testRangeSize
-	owner := connectAndExecute(t, server, "SET lock_timeout = '30s'")
-	var isCreated atomic.Bool
-	interceptRequests(comparison.Standbys[0], "WHERE ctid", sync.OnceFunc(func() {
-		_, err := owner.Exec(t.Context(), "CREATE STATISTICS sums ON (n + 1) FROM large")
-		isCreated.Store(err == nil)
-	}))
-	requireEqualRows(t, comparison, largeRowCount)
-	knownbug.Expect(t, "S37", isCreated.Load(), "the guard gave way before a standby had planned its query")
 }
 
 func TestNoRangeRunsAFunctionOfAUserAsTheSuperuser(t *testing.T) {

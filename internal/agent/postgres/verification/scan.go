@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,10 @@ func (s scan) isRange() bool { return s.firstBlock != 0 || s.endBlock != 0 }
 
 func (s scan) needsPlan() bool { return s.isRange() || s.NeedsPlan && s.indexOID == 0 }
 
+func (s scan) hasError() bool {
+	return slices.ContainsFunc(s.digests, func(result digest) bool { return result.err != nil })
+}
+
 // digest summarizes one server's rows.
 type digest struct {
 	rowCount int64
@@ -57,7 +62,8 @@ func (r scanResult) isSkipped() bool { return r.skipReason != nil }
 // no lock conflict can hold up a standby's replay, and gives way to any session that waits for one of its locks.
 func (d *databaseComparison) runScans(ctx context.Context, planScans scanPlanner) (result scanResult, err error) {
 	const beginScan, endScan = "SAVEPOINT scan", "ROLLBACK TO scan; RELEASE scan"
-	_, err = d.readers[0].Exec(ctx, beginScan)
+	// This lock keeps another comparison's fence from holding up the replay for the whole of this scan.
+	_, err = d.readers[0].Exec(ctx, beginScan+"; "+sharedFenceLockSQL)
 	if err := errors.Join(err, d.executeOnStandbys(ctx, beginScan)); err != nil {
 		return result, err
 	}
@@ -72,10 +78,13 @@ func (d *databaseComparison) runScans(ctx context.Context, planScans scanPlanner
 	}
 	cancel(nil)
 	// This releases the primary's locks, which must not wait for a standby. It also fails if an error above was that of a connection.
-	_, err = d.readers[0].Exec(ctx, endScan)
-	if err = errors.Join(err, d.guard.release(ctx)); err != nil {
+	if _, err = d.readers[0].Exec(ctx, endScan); err != nil {
 		_ = d.readers[0].Close(ctx)
 	}
+	if d.guard.hasPendingQuery.Load() && d.writeReplayFence(ctx) != nil {
+		tasks.Wait()
+	}
+	err = errors.Join(err, d.guard.release(ctx))
 	tasks.Wait()
 	if errors.Is(result.skipReason, errLockRequested) {
 		// CREATE INDEX CONCURRENTLY waits for the snapshot itself.
@@ -116,6 +125,7 @@ func (d *databaseComparison) computeDigests(ctx context.Context, scans []scan, t
 	if err != nil {
 		return err
 	}
+	needsGuard := indexChecker != "" || scans[0].needsPlan()
 	results := make(chan error, 1)
 	waitForStandbys := func() error {
 		select {
@@ -128,11 +138,16 @@ func (d *databaseComparison) computeDigests(ctx context.Context, scans []scan, t
 	// A standby must have replayed every earlier change of a table's definition, which no snapshot hides.
 	tasks.Go(func() {
 		_, err := d.waitForReplay(ctx)
+		if err == nil && needsGuard {
+			// Before that wait, this lock could hold up the replay of an earlier fence.
+			err = d.executeOnStandbys(ctx, sharedFenceLockSQL)
+		}
 		results <- err
 	})
 	if err := waitForStandbys(); err != nil {
 		return err
 	}
+	d.guard.hasPendingQuery.Store(needsGuard)
 	for index := range scans {
 		scans[index].digests = make([]digest, len(d.readers))
 	}
@@ -159,7 +174,11 @@ func (d *databaseComparison) computeDigests(ctx context.Context, scans []scan, t
 			return s.digests[0].err
 		}
 	}
-	return waitForStandbys()
+	err = waitForStandbys()
+	if err == nil && !slices.ContainsFunc(scans, scan.hasError) {
+		d.guard.hasPendingQuery.Store(false)
+	}
+	return err
 }
 
 // takeGuardLocks returns the result of lockIndexChecker, or "" if s checks no index.
