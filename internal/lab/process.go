@@ -206,18 +206,19 @@ func (l *Lab) spawnProcess(spec processSpec, claim *os.File, reportExit func(err
 		return err
 	}
 	defer marker.Close()
+	profile := runtimeProfiles[spec.Role]
 	command := exec.Command(l.state.Executable, spec.Arguments...)
 	command.Dir, command.Stdout, command.Stderr, command.ExtraFiles = "/", logFile, logFile, []*os.File{marker}
 	// The caller's libpq variables and home directory must not reach the nodes' connections.
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "PG") })
-	command.Env = slices.Concat(command.Env, []string{"HOME=" + l.getPath(disksEntry)}, l.state.Environment, spec.Environment)
+	command.Env = slices.Concat(command.Env, []string{"HOME=" + l.getPath(disksEntry)}, profile.environment, l.state.Environment, spec.Environment)
 	if claim != nil {
 		command.ExtraFiles = append(command.ExtraFiles, claim)
 		command.Env = append(command.Env, inheritedClaimVariable+"=1")
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	l.state.Account.PrepareCommand(command)
-	if err := command.Start(); err != nil {
+	if err := startWithTimerSlack(command, profile.timerSlack); err != nil {
 		return fmt.Errorf("start %s: %w", spec.Name, err)
 	}
 	stat, err := readStat(command.Process.Pid)

@@ -55,10 +55,6 @@ func buildPostgresSettings() map[string]string {
 	return map[string]string{"shared_buffers": "32MB", "max_connections": "300", "wal_keep_size": "512MB"}
 }
 
-// serviceRuntimeEnvironment sizes a service as a small container. Otherwise each of the 46 processes
-// schedules and collects garbage as if it had the whole host.
-var serviceRuntimeEnvironment = []string{"GOMAXPROCS=4", "GOGC=400"}
-
 // topologyBuilder derives the inventory, and fills in the lab's processes and link routes.
 type topologyBuilder struct {
 	*Lab
@@ -291,7 +287,7 @@ func (b *topologyBuilder) addService(service estate.Service, serviceIndex int) {
 		instances[site] = []string{config.ListenAddress}
 		b.state.Processes = append(b.state.Processes, processSpec{
 			Name: fmt.Sprintf("%s-%s", site, service.Name), Role: RoleService, Site: site, Address: config.ListenAddress,
-			Arguments: []string{"lab", "service"}, Environment: slices.Concat(config.BuildEnvironment(), b.buildExporterEnvironment(), serviceRuntimeEnvironment),
+			Arguments: []string{"lab", "service"}, Environment: slices.Concat(config.BuildEnvironment(), b.buildExporterEnvironment()),
 		})
 	}
 	b.inventory.Services = append(b.inventory.Services,

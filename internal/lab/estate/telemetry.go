@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/codes"
 	"go.opentelemetry.io/otel/exporters/otlp/otlptrace/otlptracehttp"
@@ -35,9 +36,29 @@ func newTracerProvider(ctx context.Context, config Config) (*sdktrace.TracerProv
 	}
 	return sdktrace.NewTracerProvider(
 		sdktrace.WithSampler(sdktrace.ParentBased(&initialSampler{})),
-		sdktrace.WithBatcher(exporter, sdktrace.WithBatchTimeout(TraceExportInterval), sdktrace.WithMaxQueueSize(16384)),
+		sdktrace.WithSpanProcessor(&flushingProcessor{
+			SpanProcessor: sdktrace.NewBatchSpanProcessor(exporter, sdktrace.WithBatchTimeout(time.Hour), sdktrace.WithMaxQueueSize(16384)),
+		}),
 		sdktrace.WithResource(resource.NewSchemaless(attribute.String("service.name", config.Service), attribute.String("cloud.region", config.Site))),
 	), nil
+}
+
+// flushingProcessor exports TraceExportInterval after a span has ended. The batch processor's own timer would also wake an idle service.
+type flushingProcessor struct {
+	sdktrace.SpanProcessor
+	isFlushScheduled atomic.Bool
+}
+
+func (p *flushingProcessor) OnEnd(span sdktrace.ReadOnlySpan) {
+	p.SpanProcessor.OnEnd(span)
+	if !p.isFlushScheduled.Swap(true) {
+		time.AfterFunc(TraceExportInterval, func() {
+			p.isFlushScheduled.Store(false)
+			if err := p.ForceFlush(context.Background()); err != nil {
+				otel.Handle(err)
+			}
+		})
+	}
 }
 
 // initialSampler samples the first InitialTraceCount traces and few of the later ones.

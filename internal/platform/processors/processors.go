@@ -97,6 +97,14 @@ func ExpectBurst() {
 	applyChange(func() { current.raiseCount(current.maxWorkerCount, time.Now().Add(burstHoldTime)) })
 }
 
+// AdaptFromOneWorker is AdaptToLoad for a process that is mostly idle. It begins with one worker, and uses at most maxWorkerCount.
+func AdaptFromOneWorker(ctx context.Context, maxWorkerCount int) {
+	if os.Getenv("GOMAXPROCS") == "" {
+		applyChange(func() { current = policy{maxWorkerCount: min(maxWorkerCount, current.maxWorkerCount), workerCount: 1} })
+		AdaptToLoad(ctx)
+	}
+}
+
 // AdaptToLoad runs until ctx ends. It does nothing if the environment sets GOMAXPROCS.
 func AdaptToLoad(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") != "" {
