@@ -81,6 +81,22 @@ const (
 	actionFillDisk action = "fill_disk"
 )
 
+// suspendProcesses fixes the moment of a fault with a direct signal. The lab's operations first scan all processes.
+func (e *experiment) suspendProcesses(processes []lab.Process) {
+	for _, process := range processes {
+		if !e.isCurrentProcess(process) {
+			continue
+		}
+		_ = unix.Kill(process.PID, unix.SIGSTOP)
+		if isServer(process) {
+			// A stopped server reaps no child, so none of these pids can be reused.
+			for _, pid := range listChildren(process.PID) {
+				_ = unix.Kill(pid, unix.SIGSTOP)
+			}
+		}
+	}
+}
+
 // buildProcessFault returns the fault that applies a to processes, in order. Healing it starts those
 // that the lab is responsible for; an agent restarts its servers.
 func (e *experiment) buildProcessFault(a action, processes ...lab.Process) fault {
@@ -98,17 +114,8 @@ func (e *experiment) buildProcessFault(a action, processes ...lab.Process) fault
 		actionKill: e.KillProcess, actionPause: e.PauseProcess, actionStop: e.StopProcess, actionWipe: e.WipeProcess, actionRestoreDisk: e.RestoreDisk,
 	}[a]
 	f.inject = func(ctx context.Context) (err error) {
-		// The lab's operations first scan all processes, so a direct signal fixes the moment of the fault.
-		for _, process := range processes {
-			if a != actionFillDisk && a != actionStop && e.isCurrentProcess(process) {
-				_ = unix.Kill(process.PID, unix.SIGSTOP)
-				if isServer(process) {
-					// A stopped server reaps no child, so none of these pids can be reused.
-					for _, pid := range listChildren(process.PID) {
-						_ = unix.Kill(pid, unix.SIGSTOP)
-					}
-				}
-			}
+		if a != actionFillDisk && a != actionStop {
+			e.suspendProcesses(processes)
 		}
 		for _, process := range processes {
 			if process.Role == lab.RoleAgent && a != actionPause && a != actionFillDisk {

@@ -383,8 +383,16 @@ func runPrimaryLostAfterUnsavedWrite(e *experiment) {
 // pauseStandbyHosts returns after the primary's lease has lapsed. It reports whether an append that started during the pause was acknowledged.
 func (e *experiment) pauseStandbyHosts() (replicas []lab.Process, hasAcknowledged bool) {
 	replicas = e.listOwnerReplicas()
-	e.injectFault(e.buildMajorityLossFault(actionPause, e.listHostProcesses(replicas[1:]...)...))
-	start := e.recorder.GetTime()
+	pause := e.buildMajorityLossFault(actionPause, e.listHostProcesses(replicas[1:]...)...)
+	// On a busy machine, the rest of the injection outlasts the lease.
+	var start time.Duration
+	inject := pause.inject
+	pause.inject = func(ctx context.Context) error {
+		e.suspendProcesses(pause.processes)
+		start = e.recorder.GetTime()
+		return inject(ctx)
+	}
+	e.injectFault(pause)
 	e.keepLoad(minFaultDuration)
 	_, hasAcknowledged = e.recorder.FindOperation(start, func(o *history.Operation) bool {
 		return o.Resource == database && o.Kind == history.KindAppend && o.Outcome == history.OutcomeOK
