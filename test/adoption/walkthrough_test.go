@@ -25,7 +25,7 @@ func TestWalkthroughLosesNoWrite(t *testing.T) {
 	loopback, claim, err := toolchain.ClaimLoopbackRange()
 	require.NoError(t, err)
 	defer claim.Close()
-	directory, err := os.MkdirTemp("", "siteshift-walk-")
+	directory, err := os.MkdirTemp(os.Getenv("SITESHIFT_TEST_LAB_ROOT"), "siteshift-walk-")
 	require.NoError(t, err)
 	account, err := toolchain.SelectAccount(directory, executable, filepath.Join(binDirectory, "postgres"))
 	require.NoError(t, err)
