@@ -9,7 +9,7 @@ import (
 
 // enableChecksums gives a small standby its data checksums before the onboarding moves the primary. Any other gets them later.
 func (b postgresBinding) enableChecksums(ctx context.Context) error {
-	const maxSize, startTimeout, timeout = 4 << 30, 10 * time.Second, 2 * time.Minute
+	const maxSize, maxAttemptCount, startTimeout, timeout = 4 << 30, 5, 10 * time.Second, 2 * time.Minute
 	if !b.server.LacksChecksums() || b.getNodeStatus().Record.Primary == b.agent.config.Name {
 		return nil
 	}
@@ -23,13 +23,19 @@ func (b postgresBinding) enableChecksums(ctx context.Context) error {
 	}
 	var isSmall bool
 	_ = b.server.Pool.QueryRow(ctx, "SELECT sum(pg_database_size(oid)) <= $1::int8 FROM pg_database", int64(maxSize)).Scan(&isSmall) // A failure leaves it false.
-	if !isSmall || !waitWhile(startTimeout, func() bool { return !b.supervisor.getReport().IsStreaming || !b.canBeAbsent() }) {
-		return nil
+	// One late status of another replica ends an attempt.
+	for attemptCount := 0; isSmall && attemptCount < maxAttemptCount && b.server.LacksChecksums(); attemptCount++ {
+		if !waitWhile(startTimeout, func() bool { return !b.supervisor.getReport().IsStreaming || !b.canBeAbsent() }) {
+			return nil
+		}
+		b.server.RequestChecksums()
+		hasEnded := waitWhile(timeout, b.server.IsChecksumRequestOpen)
+		b.server.PostponeChecksums()
+		if err := b.awaitPrivateStandby(ctx); err != nil || !hasEnded {
+			return err
+		}
 	}
-	b.server.RequestChecksums()
-	waitWhile(timeout, b.server.IsChecksumRequestOpen)
-	b.server.PostponeChecksums()
-	return b.awaitPrivateStandby(ctx)
+	return nil
 }
 
 // replacePrimaryWithoutChecksums is the onboarding's move of a primary that is private already. It needs standbys that have checksums.
@@ -38,7 +44,7 @@ func (b postgresBinding) replacePrimaryWithoutChecksums(ctx context.Context) err
 		return nil
 	}
 	b.logger.Info("moving the primary to a standby with data checksums")
-	if _, _, err := b.runReportedSwitchover(ctx, switchoverOrder{}); err != nil {
+	if err := b.runOnboardingSwitchover(ctx); err != nil {
 		b.logger.Warn("the primary has no data checksums until it moves", "error", err)
 		return nil
 	}

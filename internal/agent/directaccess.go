@@ -85,7 +85,7 @@ func (b postgresBinding) closeListeners(ctx context.Context, includesPrimary boo
 		return nil
 	}
 	b.logger.Info("moving the primary to close its own listeners")
-	if _, _, err := b.runReportedSwitchover(ctx, switchoverOrder{}); err != nil {
+	if err := b.runOnboardingSwitchover(ctx); err != nil {
 		return err
 	}
 	if err := b.awaitPrivateStandby(ctx); err != nil {

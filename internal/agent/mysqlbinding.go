@@ -85,7 +85,7 @@ func (b mysqlBinding) closeListeners(ctx context.Context, includesPrimary bool) 
 		return errors.New("the adoption is not complete")
 	case b.isOwnerPrimary():
 		b.logger.Info("moving the primary to close its own listeners")
-		if _, _, err := b.runReportedSwitchover(ctx, switchoverOrder{}); err != nil {
+		if err := b.runOnboardingSwitchover(ctx); err != nil {
 			return err
 		}
 	}

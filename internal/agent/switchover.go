@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"siteshift.example/siteshift/api"
@@ -21,6 +22,8 @@ const (
 	urgentGapTimeout     = 500 * time.Millisecond
 	// electionWaitTimeout limits how long the operator waits for a successor. The election itself goes on.
 	electionWaitTimeout = 30 * time.Second
+	// maxOnboardingSwitchoverCount limits the holds that one onboarding causes.
+	maxOnboardingSwitchoverCount = 4
 )
 
 var (
@@ -89,6 +92,28 @@ func (r *replica) runReportedSwitchover(ctx context.Context, order switchoverOrd
 	r.gate.BeginHandoff(!order.terminatesSessions)
 	successor, err = r.runSwitchover(ctx, order)
 	return successor, r.gate.EndHandoff(err == nil), err
+}
+
+// runOnboardingSwitchover is runReportedSwitchover for a primary that has to move, but not urgently. It must run in changeReplica.
+func (r *replica) runOnboardingSwitchover(ctx context.Context) error {
+	return repeatAbortedSwitchover(ctx, r.logger, func() error {
+		_, _, err := r.runReportedSwitchover(ctx, switchoverOrder{})
+		return err
+	})
+}
+
+// repeatAbortedSwitchover calls runSwitchover again if the primary has reopened. The pause keeps a request from waiting through two holds.
+func repeatAbortedSwitchover(ctx context.Context, logger *slog.Logger, runSwitchover func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		err := runSwitchover()
+		if !errors.Is(err, errPrimaryReopened) || attemptCount == maxOnboardingSwitchoverCount {
+			return err
+		}
+		logger.Info("repeating an aborted switchover", "delay", ownership.StallLimit, "error", err)
+		if clock.Sleep(ctx, ownership.StallLimit) != nil {
+			return err
+		}
+	}
 }
 
 // movePrimary passes the primary to a standby of this site without an operator. It closes a session that does not drain.
@@ -252,7 +277,11 @@ func (r *replica) runDuringPhase(ctx context.Context, phase ownership.Switchover
 		_ = r.awaitEndOfPhase(ctx, phase)
 		cancel()
 	}()
-	return runTask(ctx, kind)
+	err := runTask(ctx, kind)
+	if errors.Is(err, context.Canceled) && r.getSwitchoverPhase() != phase {
+		return errPrimaryReopened
+	}
+	return err
 }
 
 func (r *replica) getSwitchoverPhase() ownership.SwitchoverPhase {

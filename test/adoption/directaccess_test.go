@@ -3,7 +3,6 @@ package adoption
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/url"
 	"os"
 	"testing"
@@ -96,16 +95,9 @@ func testOwnListenersAreFencedUntilTheOnboardingClosesThem(e *estate) {
 	for index := range e.resource.Replicas {
 		require.Regexp(e, `^127\.255\.`, e.mustQuery(e.getURL("postgres", index), "SHOW listen_addresses"))
 	}
-	// A late status of another replica ends an attempt to add checksums, and the next onboarding repeats it.
-	labtest.WaitUntil(e, func() error {
-		for index := range 3 {
-			if value, err := e.query(e.getURL("postgres", index), "SHOW data_checksums"); value != "on" {
-				return errors.Join(fmt.Errorf("replica %d has data_checksums %q: %s", index, value, e.lab.RunCommand(e, "onboard", e.resource.Name).Stderr), err)
-			}
-		}
-		return nil
-	})
-	e.waitUntilHealthy()
+	for index := range 3 {
+		require.Equal(e, "on", e.mustQuery(e.getURL("postgres", index), "SHOW data_checksums"), "replica %d", index)
+	}
 	e.runCommand(0, "detach")
 	require.Equal(e, originalChecksums, e.mustQuery(proxyURL, "SHOW data_checksums"))
 }
