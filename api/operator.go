@@ -165,6 +165,8 @@ type CommandResult struct {
 	// resource was at its destination.
 	OwnershipDuration time.Duration `json:"ownership_duration,omitempty"`
 	Warnings          []string      `json:"warnings,omitempty"`
+	// LostData names what the handoffs have lost. It makes the outcome CommandIncomplete.
+	LostData []string `json:"lost_data,omitempty"`
 	// Takeover is set by a takeover, and DivergentCopies by the commands for the lost site's return.
 	Takeover        *TakeoverReport `json:"takeover,omitempty"`
 	DivergentCopies []DivergentCopy `json:"divergent_copies,omitempty"`

@@ -97,17 +97,17 @@ func (a *agent) closeListener(ctx context.Context, request *api.CloseListenerReq
 // noMaintenance is the engine.Maintainer that does nothing.
 type noMaintenance struct{}
 
-func (noMaintenance) Run(context.Context)                              {}
-func (noMaintenance) ObserveWeight(domain.Weight)                      {}
-func (noMaintenance) GetFindings() []domain.Finding                    { return nil }
-func (noMaintenance) DescribeHandoffLoss(context.Context) string       { return "" }
-func (noMaintenance) CheckAutoAdoption(context.Context) error          { return nil }
-func (noMaintenance) CheckBeforeCopy(context.Context, string) error    { return nil }
-func (noMaintenance) CheckSuccessors(context.Context, []string) error  { return nil }
-func (noMaintenance) ThrottleRecovery(context.Context, ownership.Goal) {}
-func (noMaintenance) FlushBuffers(context.Context) error               { return nil }
-func (noMaintenance) ReleasePrimary() ([]string, error)                { return nil, nil }
-func (noMaintenance) PrepareDetach(context.Context) (bool, error)      { return false, nil }
+func (noMaintenance) Run(context.Context)                                {}
+func (noMaintenance) ObserveWeight(domain.Weight)                        {}
+func (noMaintenance) GetFindings() []domain.Finding                      { return nil }
+func (noMaintenance) DescribeHandoffLoss(context.Context) (string, bool) { return "", false }
+func (noMaintenance) CheckAutoAdoption(context.Context) error            { return nil }
+func (noMaintenance) CheckBeforeCopy(context.Context, string) error      { return nil }
+func (noMaintenance) CheckSuccessors(context.Context, []string) error    { return nil }
+func (noMaintenance) ThrottleRecovery(context.Context, ownership.Goal)   {}
+func (noMaintenance) FlushBuffers(context.Context) error                 { return nil }
+func (noMaintenance) ReleasePrimary() ([]string, error)                  { return nil, nil }
+func (noMaintenance) PrepareDetach(context.Context) (bool, error)        { return false, nil }
 
 func (noMaintenance) StartHandoff(context.Context, ownership.HandoffOrder, func(string)) engine.TaskRunner {
 	return func(context.Context, ownership.TaskKind) error { return nil }

@@ -147,7 +147,7 @@ func (r *replica) runReportedHandoff(ctx context.Context, order ownership.Handof
 			r.inspectSessions(ctx, order, &result)
 		} else if !order.DryRun {
 			result.Sessions = r.gate.EndHandoff(result.Outcome == ownership.OutcomeMoved)
-			result.Warning = r.supervisor.maintenance.DescribeHandoffLoss(context.WithoutCancel(ctx))
+			result.Warning, result.HasLostData = r.supervisor.maintenance.DescribeHandoffLoss(context.WithoutCancel(ctx))
 		}
 		if result.IsOverloaded && result.Outcome == ownership.OutcomeDeclined {
 			result.Sessions = nil // Every session of an overloaded server is in flight.

@@ -75,6 +75,8 @@ type HandoffResult struct {
 	Reason  string  `json:"reason,omitempty"`
 	// Warning, which the agent adds, names the data outside the log that a failure after the seal has lost, or may have lost.
 	Warning string `json:"warning,omitempty"`
+	// HasLostData says that the loss in Warning is certain.
+	HasLostData bool `json:"has_lost_data,omitempty"`
 	// HasLongTransaction says that the reason is one, and that another order may wait for it at no cost to the clients.
 	HasLongTransaction bool `json:"has_long_transaction,omitempty"`
 	// IsOverloaded says that the reason is the load of the resource's clients.

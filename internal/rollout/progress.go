@@ -36,6 +36,7 @@ func (m Machine) GetProgress(site SiteState, commandID string, afterSequence uin
 	if result.Outcome == "" && !progress.IsHome && (operation == nil || !progress.IsLinkUp) {
 		progress.IsStalled, progress.Blocker, result.NextAction = true, c.describeWriter(), restoreLinkAction
 	}
+	failForLostData(result)
 	return progress, true
 }
 
@@ -51,6 +52,9 @@ func (c *change) describeOperation(operation *Operation, afterSequence uint64, p
 	result.Kind, result.Batch, result.Resource, result.DryRun = operation.Result.Kind, operation.Result.Batch, operation.Result.Resource, operation.Result.DryRun
 	if last != operation && result.Outcome == api.CommandDone && (result.Kind != api.CommandRollback || result.DryRun) {
 		result.Outcome, result.Reason = operation.Result.Outcome, operation.Result.Reason
+	}
+	for _, preemptedID := range operationIDs[:len(operationIDs)-1] {
+		result.LostData = slices.Concat(result.LostData, c.state.findOperation(preemptedID).Result.LostData)
 	}
 	for _, event := range c.state.AuditLog {
 		if !slices.Contains(operationIDs, event.OperationID) {
@@ -94,6 +98,7 @@ func (c *change) addSiblings(operation *Operation, afterSequence uint64, progres
 		slices.SortFunc(events, func(a, b api.Event) int { return cmp.Compare(a.Sequence, b.Sequence) })
 		progress.Events, progress.Result.Handoffs = events, slices.Concat(result.Handoffs, otherResult.Handoffs)
 		progress.Result.Warnings = slices.Concat(result.Warnings, otherResult.Warnings)
+		progress.Result.LostData = slices.Concat(result.LostData, otherResult.LostData)
 		progress.Result.UnroutedSites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(result.UnroutedSites, otherResult.UnroutedSites))))
 	}
 }

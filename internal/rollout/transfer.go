@@ -236,6 +236,9 @@ func (c *change) applyHandoffResult(operation *Operation, transfer *Transfer, de
 		result.Warning = fmt.Sprintf("%.*s", maxReasonLength, result.Warning)
 		addWarning(operation, transfer.Resource+": "+result.Warning)
 		message += "; warning: " + result.Warning
+		if result.HasLostData {
+			operation.Result.LostData = append(slices.Clip(operation.Result.LostData), transfer.Resource+": "+result.Warning)
+		}
 	}
 	message += summarizeSessions(result.Sessions)
 	c.limitSessions(&result)

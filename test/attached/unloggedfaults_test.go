@@ -113,11 +113,11 @@ func (f *fixture) listTargets(site domain.Site) (primary lab.Process, standbys [
 
 // handOverWithFailedPromotion makes the directory of the installation script of target read-only. Its agent then fails to write
 // the script after it has accepted the release, and kills the server.
-func (f *fixture) handOverWithFailedPromotion(target lab.Process) (output string) {
+func (f *fixture) handOverWithFailedPromotion(target lab.Process, expectedExitCode int) (output string) {
 	directory := filepath.Join(target.DataDirectory, "base/pgsql_tmp")
 	require.NoError(f, errors.Join(os.MkdirAll(directory, 0o700), f.lab.GetAccount().GrantOwnership(directory)))
 	f.denyWrites(directory)
-	result := f.startHandoff(target.Site).waitForResult().RequireExitCode(f, 0)
+	result := f.startHandoff(target.Site).waitForResult().RequireExitCode(f, expectedExitCode)
 	require.NotEqual(f, target.Agent, f.lab.WaitForPrimary(f, database).Agent)
 	return result.Stdout + result.Stderr
 }
@@ -147,7 +147,7 @@ func (f *fixture) checkRefusedRelease(rowCount int) {
 
 func (f *fixture) checkFailedPromotion(rowCount int) {
 	target, _ := f.listTargets(f.getFollowerSite())
-	require.NotContains(f, f.handOverWithFailedPromotion(target), "has emptied")
+	require.NotContains(f, f.handOverWithFailedPromotion(target, 0), "has emptied")
 	f.waitForRows(f.url, countCartsSQL, strconv.Itoa(rowCount))
 }
 
@@ -172,6 +172,6 @@ func (f *fixture) checkReportedLoss() {
 		require.NoError(f, os.RemoveAll(directory))
 		f.denyWrites(filepath.Dir(directory))
 	}
-	require.Regexp(f, `warning: .* the unlogged relations \(2\): .*shop\.public\.carts\b`, f.handOverWithFailedPromotion(target))
+	require.Regexp(f, `warning: .* the unlogged relations \(2\): .*shop\.public\.carts\b`, f.handOverWithFailedPromotion(target, 5))
 	f.waitForRows(f.url, countCartsSQL, "0")
 }

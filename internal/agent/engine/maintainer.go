@@ -17,8 +17,8 @@ type Maintainer interface {
 	GetFindings() []domain.Finding
 	// StartHandoff returns the engine's part of the tasks of a handoff that lasts for lifetime.
 	StartHandoff(lifetime context.Context, order ownership.HandoffOrder, reportProgress func(step string)) TaskRunner
-	// DescribeHandoffLoss follows the end of a handoff, and returns its ownership.HandoffResult.Warning.
-	DescribeHandoffLoss(ctx context.Context) string
+	// DescribeHandoffLoss follows the end of a handoff, and returns its ownership.HandoffResult.Warning and HasLostData.
+	DescribeHandoffLoss(ctx context.Context) (warning string, isCertain bool)
 	// CheckAutoAdoption returns the reason that a replica with data must not be adopted without the operator.
 	CheckAutoAdoption(ctx context.Context) error
 	// CheckBeforeCopy returns the reason that an empty replica could not serve the data of upstream.

@@ -33,10 +33,10 @@ func (h *handoff) endUnloggedTransfer(ctx context.Context) error {
 }
 
 // DescribeHandoffLoss implements engine.Maintainer. Without a transfer of unlogged relations, it performs no I/O.
-func (m *Maintainer) DescribeHandoffLoss(ctx context.Context) string {
+func (m *Maintainer) DescribeHandoffLoss(ctx context.Context) (warning string, isCertain bool) {
 	transfer := m.sealedTransfer.Swap(nil)
 	if transfer == nil {
-		return ""
+		return "", false
 	}
 	installation, found := m.findPrimaryInstallation(ctx, transfer.epoch)
 	cause := "a failover has emptied"
@@ -44,10 +44,10 @@ func (m *Maintainer) DescribeHandoffLoss(ctx context.Context) string {
 	case !found:
 		cause = "no primary has confirmed the contents of"
 	case installation.Epoch == transfer.epoch || installation.SealedPosition == transfer.position:
-		return ""
+		return "", false
 	}
 	m.Logger.Warn(cause+" the unlogged relations", "relations", transfer.names)
-	return fmt.Sprintf("%s the unlogged relations (%d): %s", cause, len(transfer.names), strings.Join(transfer.names, ", "))
+	return fmt.Sprintf("%s the unlogged relations (%d): %s", cause, len(transfer.names), strings.Join(transfer.names, ", ")), found
 }
 
 // findPrimaryInstallation polls every voting replica until one is the primary of minEpoch or a later epoch.
