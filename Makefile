@@ -4,7 +4,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-# Tests wait for a free lab slot, so a package can take far longer than its own tests do. Below 8 cores there is one slot.
+# Tests wait for a free lab slot, so a package can take far longer than its own tests do. Below 6 cores there is one slot.
 TEST_FLAGS := -timeout 4h
 
 export PATH := $(PATH):$(CURDIR)/.tools/bin

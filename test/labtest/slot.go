@@ -3,6 +3,7 @@ package labtest
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -16,14 +17,15 @@ import (
 
 // See journal/ci-time.md for the measurements behind these values.
 const (
-	coresPerSlot = 4
+	coresPerSlot = 3
 	// minimalLabSlotCount is the weight of a lab of lab.SizeMinimal, and largeLabSlotCount that of any other.
 	minimalLabSlotCount = 1
-	largeLabSlotCount   = 2
-	// The upper half of the slots is granted only after a sample of the cores' time within these limits.
-	minIdleShare   = 0.5
-	maxStealShare  = 0.1
-	sampleDuration = 2 * time.Second
+	largeLabSlotCount   = 3
+	// A lab starts beside others only after the cores have been idle for minIdleShare of sampleDuration.
+	minIdleShare   = 0.4
+	sampleDuration = time.Second
+	// maxStealShare bounds the share of the slots that steal time removes, and so the duration of the tests.
+	maxStealShare = 0.4
 )
 
 // slotQueue lets one test of a package compete at a time, so that a package with many parallel tests does not starve a sequential one.
@@ -48,7 +50,7 @@ func acquireSlots(t testing.TB, weight int) {
 	queue := lockFile(t, filepath.Join(directory, "queue"), 0)
 	defer queue.Close()
 
-	var usage cpuTimes
+	var sample cpuTimes
 	for {
 		var free []*os.File
 		for index := range slotCount {
@@ -56,7 +58,8 @@ func acquireSlots(t testing.TB, weight int) {
 				free = append(free, slot)
 			}
 		}
-		isAdmitted := canAdmit(slotCount, slotCount-len(free), weight, usage)
+		start := readCPUTimes(t)
+		isAdmitted := canAdmit(slotCount, slotCount-len(free), weight, start, sample)
 		for index, slot := range free {
 			if isAdmitted && index < weight {
 				t.Cleanup(func() { _ = slot.Close() })
@@ -65,7 +68,6 @@ func acquireSlots(t testing.TB, weight int) {
 				require.NoError(t, slot.Close())
 			}
 		}
-		start := readCPUTimes(t)
 		if isAdmitted {
 			t.Cleanup(func() {
 				if t.Failed() {
@@ -75,17 +77,16 @@ func acquireSlots(t testing.TB, weight int) {
 			return
 		}
 		time.Sleep(sampleDuration)
-		usage = readCPUTimes(t).subtract(start)
+		sample = readCPUTimes(t).subtract(start)
 	}
 }
 
-// canAdmit reports whether a test may take weight slots while others hold heldCount. The number of cores says little on a
-// virtual machine whose host is oversubscribed, so usage decides on the upper half. Its zero value means no sample.
-func canAdmit(slotCount, heldCount, weight int, usage cpuTimes) bool {
-	if heldCount == 0 || heldCount+weight <= slotCount/2 {
-		return true
-	}
-	return heldCount+weight <= slotCount && usage.total > 0 && usage.idle >= minIdleShare*usage.total && usage.steal <= maxStealShare*usage.total
+// canAdmit reports whether a test may take weight slots while others hold heldCount. A virtual machine whose host is oversubscribed
+// has fewer cores than it shows, so the share of its demand that was stolen sinceBoot reduces slotCount.
+func canAdmit(slotCount, heldCount, weight int, sinceBoot, sample cpuTimes) bool {
+	stealShare := min(sinceBoot.steal/(sinceBoot.total-sinceBoot.idle), maxStealShare)
+	usableCount := int(math.Round(float64(slotCount) * (1 - stealShare)))
+	return heldCount == 0 || heldCount+weight <= usableCount && sample.idle > minIdleShare*sample.total
 }
 
 // lockFile returns path with an exclusive lock, or nil if flags has LOCK_NB and the lock is held.

@@ -6,21 +6,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestTheUpperHalfOfTheSlotsNeedsIdleCoresWithoutStealTime(t *testing.T) {
-	idle, busy, stolen := cpuTimes{total: 64, idle: 48}, cpuTimes{total: 64, idle: 16}, cpuTimes{total: 64, idle: 40, steal: 12}
+func TestAFurtherLabNeedsIdleCoresAndSlotsThatAreNotStolen(t *testing.T) {
+	idle, busy := cpuTimes{total: 100, idle: 70}, cpuTimes{total: 100, idle: 20}
+	stolen, mostlyStolen := cpuTimes{total: 100, idle: 50, steal: 15}, cpuTimes{total: 100, idle: 10, steal: 80}
 	for name, test := range map[string]struct {
-		slotCount, heldCount, weight int
-		usage                        cpuTimes
-		expected                     bool
+		heldCount, weight int
+		sinceBoot, sample cpuTimes
+		expected          bool
 	}{
-		"the only slot":          {1, 0, 1, busy, true},
-		"the lower half":         {8, 2, 2, stolen, true},
-		"no sample":              {8, 3, 2, cpuTimes{}, false},
-		"idle cores":             {8, 6, 2, idle, true},
-		"busy cores":             {8, 4, 1, busy, false},
-		"steal time":             {8, 4, 1, stolen, false},
-		"fewer slots than asked": {8, 7, 2, idle, false},
+		"the first lab":           {0, 3, mostlyStolen, busy, true},
+		"no sample":               {1, 1, idle, cpuTimes{}, false},
+		"busy cores":              {1, 1, idle, busy, false},
+		"the last slots":          {7, 3, idle, idle, true},
+		"too few slots":           {8, 3, idle, idle, false},
+		"the last usable slots":   {4, 3, stolen, idle, true},
+		"a stolen slot":           {7, 1, stolen, idle, false},
+		"the bound of steal time": {3, 3, mostlyStolen, idle, true},
 	} {
-		require.Equal(t, test.expected, canAdmit(test.slotCount, test.heldCount, test.weight, test.usage), name)
+		require.Equal(t, test.expected, canAdmit(10, test.heldCount, test.weight, test.sinceBoot, test.sample), name)
 	}
 }
