@@ -96,6 +96,8 @@ func (q *admissionQueue) waitLocked(ctx context.Context, ticket *overload.Ticket
 
 // advanceLimiter runs until the limiter is back in mode Unlimited.
 func (q *admissionQueue) advanceLimiter(serviceName string) {
+	slog.Info("a service has a backlog; excess calls wait in the proxy", "service", serviceName)
+	defer slog.Info("the calls of a service are no longer limited", "service", serviceName)
 	for isTicking := true; isTicking; {
 		time.Sleep(overload.TickInterval)
 		q.mutex.Lock()

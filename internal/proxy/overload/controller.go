@@ -22,6 +22,10 @@ const (
 	// A probe starts at each multiple of probePeriod. It halves the open calls for one latency plus probeMargin.
 	probePeriod = 2 * time.Second
 	probeMargin = 50 * time.Millisecond
+	// With a queue at the target, a probe lowers the latency to 1/targetFactor. Above maxQueueRatio, it has found none.
+	maxQueueRatio = 0.8
+	// Under a target that is too low, minLimit keeps a limit of up to maxSmallLimit from falling until it counts as starved.
+	maxSmallLimit = 8 * minLimit
 )
 
 // observation is the result of one window.
@@ -48,8 +52,10 @@ type probe struct {
 	// mayRaiseTarget is set if the target has evidently cost throughput. Proxies whose clocks disagree would otherwise take
 	// each other's queues for the service's latency.
 	mayRaiseTarget bool
-	timedCount     int
-	latencies      []time.Duration
+	// exceededLatency is the latency above the target that a small limit had before the probe, or 0.
+	exceededLatency time.Duration
+	timedCount      int
+	latencies       []time.Duration
 }
 
 // controller sets the limits while the service has a queue. It applies Little's law: the limit is the observed throughput times the target latency.
@@ -137,6 +143,9 @@ func (c *controller) advance(now time.Time, mayProbe bool) {
 			limit: max(minLimit, c.limit/2), timedFrom: c.nextProbeAt.Add(latency / 2), endsAt: c.nextProbeAt.Add(latency + probeMargin),
 			mayRaiseTarget: c.starvedCount >= minStreakLength,
 		}
+		if c.limit <= maxSmallLimit && c.lastLatency > c.target {
+			c.probe.exceededLatency = c.lastLatency
+		}
 	}
 	c.nextProbeAt = getNextProbeTime(now)
 }
@@ -165,8 +174,12 @@ func (c *controller) applyProbe() {
 		return
 	}
 	slices.Sort(p.latencies)
-	if target := computeTarget(p.latencies[p.timedCount/4]); target < c.target || p.mayRaiseTarget {
+	latency := p.latencies[p.timedCount/4]
+	if target := computeTarget(latency); target < c.target || p.mayRaiseTarget {
 		c.target = min(target, maxTargetGrowth*c.target)
+	} else if p.exceededLatency > 0 && latency > scaleDuration(p.exceededLatency, maxQueueRatio) {
+		// The service is slower than the target without a queue, so the limit would stay below its capacity.
+		c.target = min(target, computeTarget(p.exceededLatency), maxTargetGrowth*c.target)
 	}
 	c.probe = nil
 }
