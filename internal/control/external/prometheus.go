@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"net/url"
@@ -26,7 +27,13 @@ func QueryPrometheus(ctx context.Context, server inventory.Prometheus, expressio
 		return nil, err
 	}
 	header := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
-	body, err := postRequest(ctx, address, server.TokenFile, header, []byte(url.Values{"query": {expression}}.Encode()))
+	httpResponse, err := postRequest(ctx, address, server.TokenFile, header, []byte(url.Values{"query": {expression}}.Encode()))
+	if err != nil {
+		return nil, err
+	}
+	defer httpResponse.Body.Close()
+	body, err := io.ReadAll(http.MaxBytesReader(nil, httpResponse.Body, maxResponseSize))
+	err = cmp.Or(checkStatus(httpResponse), err)
 	var response struct {
 		Error string
 		Data  struct {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -19,9 +18,8 @@ const maxResponseSize = 4 << 20
 // outboundClient follows no redirect, so a request and its token reach only the configured URL.
 var outboundClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
-// postRequest calls a server that the inventory names. With an error for a status other than 2xx, it
-// also returns the body. No error holds address, which may contain a credential.
-func postRequest(ctx context.Context, address, tokenFile string, header http.Header, body []byte) ([]byte, error) {
+// postRequest calls a server that the inventory names. No error holds address, which may contain a credential.
+func postRequest(ctx context.Context, address, tokenFile string, header http.Header, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
 	if err != nil {
 		return nil, removeURL(err)
@@ -35,15 +33,14 @@ func postRequest(ctx context.Context, address, tokenFile string, header http.Hea
 		header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
 	}
 	response, err := outboundClient.Do(request)
-	if err != nil {
-		return nil, removeURL(err)
-	}
-	defer response.Body.Close()
-	content, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseSize))
+	return response, removeURL(err)
+}
+
+func checkStatus(response *http.Response) error {
 	if response.StatusCode/100 != 2 {
-		return content, fmt.Errorf("the server answered with status %d", response.StatusCode)
+		return fmt.Errorf("the server answered with status %d", response.StatusCode)
 	}
-	return content, err
+	return nil
 }
 
 func removeURL(err error) error {
