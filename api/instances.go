@@ -49,6 +49,8 @@ type DNSAnswer struct {
 // KubernetesEndpoints holds the usable addresses of one Service in one cluster.
 type KubernetesEndpoints struct {
 	Addresses []string `json:"addresses,omitempty"`
+	// IsTerminating is set if Addresses are those of terminating pods, since the Service has no ready one.
+	IsTerminating bool `json:"is_terminating,omitempty"`
 	// Problem says why Addresses are missing or outdated.
 	Problem string `json:"problem,omitempty"`
 }

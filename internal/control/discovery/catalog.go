@@ -117,13 +117,23 @@ func (c Catalog) ApplyEntries(entries []Entry) (Catalog, error) {
 			for _, answer := range lookup.DNS {
 				addresses = append(addresses, answer.Addresses...)
 			}
-			for _, endpoints := range next.endpoints[service] {
-				addresses = append(addresses, endpoints.Addresses...)
-			}
-			next.addresses[service] = sortUnique(addresses)
+			next.addresses[service] = sortUnique(append(addresses, selectPods(next.endpoints[service])...))
 		}
 	}
 	return next, nil
+}
+
+// selectPods omits terminating pods if any source has a current, ready one.
+func selectPods(sources map[string]api.KubernetesEndpoints) (addresses []string) {
+	hasReadyPod := slices.ContainsFunc(slices.Collect(maps.Values(sources)), func(endpoints api.KubernetesEndpoints) bool {
+		return len(endpoints.Addresses) > 0 && !endpoints.IsTerminating && endpoints.Problem == ""
+	})
+	for _, endpoints := range sources {
+		if !endpoints.IsTerminating || !hasReadyPod {
+			addresses = append(addresses, endpoints.Addresses...)
+		}
+	}
+	return addresses
 }
 
 // GetAddresses maps each service that has been looked up to its sorted addresses from all sources.

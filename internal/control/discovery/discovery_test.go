@@ -67,6 +67,36 @@ func TestTargetsOfAnSRVNameAreResolvedConcurrently(t *testing.T) {
 	require.Len(t, applyEntries(t, discovery.Catalog{}, changes...).GetAddresses()["orders"], len(targets))
 }
 
+func TestUnansweredNamesStarveNoOther(t *testing.T) {
+	server := dnstest.StartServer(t)
+	server.SetRecords("orders.test", "127.0.0.2")
+	newService := func(name string, dnsNames ...string) inventory.Service {
+		return inventory.Service{Name: name, ServiceRouting: inventory.ServiceRouting{DNS: map[domain.Site][]string{"north": dnsNames}}}
+	}
+	var services []inventory.Service
+	for index := range 70 {
+		name := fmt.Sprintf("s%d.test", index)
+		server.IgnoreName(name)
+		services = append(services, newService(name, name+".:80"))
+	}
+	services = append(services, newService("orders", "s0.test.:80", "orders.test.:80"))
+	changes := discovery.NewResolver("north", server.Address).FindChanges(t.Context(), services, discovery.Catalog{})
+	require.Equal(t, []string{"127.0.0.2:80"}, applyEntries(t, discovery.Catalog{}, changes...).GetAddresses()["orders"])
+}
+
+func TestTerminatingPodsGetCallsOnlyWhileNoServiceHasAReadyOne(t *testing.T) {
+	const terminating = `"main/default/blue": {"addresses": ["blue:80"], "is_terminating": true}`
+	for other, expected := range map[string][]string{
+		`{"addresses": ["green:80"]}`:                         {"green:80"},
+		`{"addresses": ["green:80"], "is_terminating": true}`: {"blue:80", "green:80"},
+		`{"addresses": ["green:80"], "problem": "outdated"}`:  {"blue:80", "green:80"},
+		`{}`: {"blue:80"},
+	} {
+		entry := discovery.Entry{Key: "/instances/kubernetes/web", Value: `{"format_version": 1, "kubernetes": {` + terminating + `, "main/default/green": ` + other + `}}`}
+		require.Equal(t, expected, applyEntries(t, discovery.Catalog{}, discovery.EncodeLookup("web", discovery.Lookup{}), entry).GetAddresses()["web"], other)
+	}
+}
+
 func TestDeltaHoldsOnlyTheServiceWhoseRegistrationChanged(t *testing.T) {
 	registration := discovery.EncodeRegistration(api.Registration{Service: "orders", Address: "[::1]:80", TTLSeconds: 5})
 	registered := applyEntries(t, discovery.Catalog{}, registration)

@@ -104,7 +104,7 @@ func (s *EndpointSource) findEndpoints(service *inventory.Service, previous map[
 				endpoints, isCurrent := watcher.FindEndpoints(reference, previous[source])
 				isComplete = isComplete && (isCurrent || len(endpoints.Addresses) > 0)
 				if len(endpoints.Addresses) > MaxInstanceCount {
-					endpoints = api.KubernetesEndpoints{Addresses: endpoints.Addresses[:MaxInstanceCount], Problem: "the Service has more endpoints than are used"}
+					endpoints.Addresses, endpoints.Problem = endpoints.Addresses[:MaxInstanceCount], "the Service has more endpoints than are used"
 				}
 				next[source] = endpoints
 			}

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,9 +19,11 @@ import (
 )
 
 const (
-	// lookupTimeout limits the lookups of all services together.
-	lookupTimeout            = 4 * time.Second
+	// lookupTimeout applies to each name.
+	lookupTimeout = 4 * time.Second
+	// A lookup counts against maxConcurrentLookupCount for at most maxSlotDuration, so that unanswered names starve no other.
 	maxConcurrentLookupCount = 64
+	maxSlotDuration          = 250 * time.Millisecond
 	// maxConcurrentTargetCount applies to the targets of one SRV name.
 	maxConcurrentTargetCount = 32
 )
@@ -46,33 +49,53 @@ func NewResolver(site domain.Site, serverAddress string) *Resolver {
 
 // FindChanges looks up services, and returns the entries of those whose lookup differs from catalog's.
 func (r *Resolver) FindChanges(ctx context.Context, services []inventory.Service, catalog Catalog) (changes []Entry) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	lookups := make([]Lookup, len(services))
-	var running errgroup.Group
-	running.SetLimit(maxConcurrentLookupCount)
-	for index, service := range services {
-		running.Go(func() error {
-			lookups[index] = r.lookUpService(ctx, service, catalog.lookups[service.Name])
-			return nil
-		})
-	}
-	_ = running.Wait() // A failed lookup is part of its answer, not an error.
-	for index, service := range services {
-		if previous, found := catalog.FindLookup(service.Name); !found || !reflect.DeepEqual(previous, lookups[index]) {
-			changes = append(changes, EncodeLookup(service.Name, lookups[index]))
+	resolutions := r.resolveNames(ctx, services)
+	for _, service := range services {
+		previous, found := catalog.FindLookup(service.Name)
+		if lookup := r.buildLookup(service, resolutions, previous); !found || !reflect.DeepEqual(previous, lookup) {
+			changes = append(changes, EncodeLookup(service.Name, lookup))
 		}
 	}
 	return changes
 }
 
-func (r *Resolver) lookUpService(ctx context.Context, service inventory.Service, previous Lookup) Lookup {
+// resolution is the result of the lookup of one name.
+type resolution struct {
+	addresses []string
+	err       error
+}
+
+func (r *Resolver) resolveNames(ctx context.Context, services []inventory.Service) map[string]*resolution {
+	resolutions, slots := map[string]*resolution{}, make(chan struct{}, maxConcurrentLookupCount)
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, service := range services {
+		for _, name := range service.DNS[r.site] {
+			if resolutions[name] != nil {
+				continue
+			}
+			result, releaseSlot := &resolution{}, sync.OnceFunc(func() { <-slots })
+			resolutions[name] = result
+			slots <- struct{}{}
+			running.Go(func() {
+				defer releaseSlot()
+				defer time.AfterFunc(maxSlotDuration, releaseSlot).Stop()
+				ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+				defer cancel()
+				result.addresses, result.err = r.resolveName(ctx, name)
+			})
+		}
+	}
+	return resolutions
+}
+
+func (r *Resolver) buildLookup(service inventory.Service, resolutions map[string]*resolution, previous Lookup) Lookup {
 	lookup := Lookup{Inventory: sortUnique(service.Instances[r.site])}
 	for _, name := range service.DNS[r.site] {
 		if lookup.DNS == nil {
 			lookup.DNS = map[string]api.DNSAnswer{}
 		}
-		addresses, err := r.resolveName(ctx, name)
+		addresses, err := resolutions[name].addresses, resolutions[name].err
 		if err != nil {
 			if !previous.DNS[name].IsStale {
 				slog.Warn("a DNS lookup failed; keeping the previous addresses", "service", service.Name, "name", name, "error", err)

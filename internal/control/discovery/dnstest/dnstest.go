@@ -20,8 +20,8 @@ type Server struct {
 	// IsFailing makes every answer SERVFAIL.
 	IsFailing atomic.Bool
 	// Delay is the time.Duration that each answer takes.
-	Delay   atomic.Int64
-	records sync.Map
+	Delay                 atomic.Int64
+	records, ignoredNames sync.Map
 }
 
 // StartServer serves until the test ends.
@@ -41,7 +41,7 @@ func (s *Server) ServeQueries(socket net.PacketConn) {
 		if err != nil {
 			return
 		}
-		if message := new(dnsmessage.Message); message.Unpack(buffer[:size]) == nil {
+		if message := new(dnsmessage.Message); message.Unpack(buffer[:size]) == nil && !s.isIgnored(message) {
 			time.AfterFunc(time.Duration(s.Delay.Load()), func() { _, _ = socket.WriteTo(s.answerQuery(message), client) })
 		}
 	}
@@ -50,6 +50,14 @@ func (s *Server) ServeQueries(socket net.PacketConn) {
 // SetRecords replaces the records of name, which has no final dot. A value is an IPv4 address for an
 // A record, or host:port for an SRV record.
 func (s *Server) SetRecords(name string, values ...string) { s.records.Store(name+".", values) }
+
+// IgnoreName leaves the queries of name, which has no final dot, unanswered.
+func (s *Server) IgnoreName(name string) { s.ignoredNames.Store(name+".", nil) }
+
+func (s *Server) isIgnored(message *dnsmessage.Message) bool {
+	_, found := s.ignoredNames.Load(message.Questions[0].Name.String())
+	return found
+}
 
 func (s *Server) answerQuery(message *dnsmessage.Message) []byte {
 	question := message.Questions[0]

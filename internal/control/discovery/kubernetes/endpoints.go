@@ -24,10 +24,10 @@ var addressTypes = []discoveryv1.AddressType{discoveryv1.AddressTypeIPv4, discov
 // port is a name, a number, or "" for the only TCP port.
 func selectEndpoints(serviceSlices iter.Seq[*discoveryv1.EndpointSlice], port string) api.KubernetesEndpoints {
 	addressesByRank, portNames := make([][]string, 2*len(addressTypes)), map[string]bool{}
-	var hasSlice, hasPort bool
+	var hasSlice, hasPort, hasEndpoint bool
 	for slice := range serviceSlices {
-		hasSlice = true
-		for _, candidate := range slice.Ports {
+		hasSlice, hasEndpoint = true, hasEndpoint || len(slice.Endpoints) > 0
+		for _, candidate := range listPorts(slice, port) {
 			if candidate.Port == nil || ptr.Deref(candidate.Protocol, corev1.ProtocolTCP) != corev1.ProtocolTCP {
 				continue
 			}
@@ -49,15 +49,25 @@ func selectEndpoints(serviceSlices iter.Seq[*discoveryv1.EndpointSlice], port st
 		return api.KubernetesEndpoints{Problem: "the cluster has no EndpointSlice of this Service"}
 	case port == "" && len(portNames) > 1:
 		return api.KubernetesEndpoints{Problem: "the Service has several ports; select one of " + names}
-	case !hasPort && len(portNames) > 0:
+	case !hasPort && port == "" && hasEndpoint:
+		return api.KubernetesEndpoints{Problem: "the Service declares no TCP port; give the port's number at the pods"}
+	case !hasPort && (len(portNames) > 0 || hasEndpoint):
 		return api.KubernetesEndpoints{Problem: fmt.Sprintf("no TCP port has the name or the target port %s; named ports: %s", port, names)}
 	}
-	for _, addresses := range addressesByRank {
+	for rank, addresses := range addressesByRank {
 		if slices.Sort(addresses); len(addresses) > 0 {
-			return api.KubernetesEndpoints{Addresses: slices.Compact(addresses)}
+			return api.KubernetesEndpoints{Addresses: slices.Compact(addresses), IsTerminating: rank >= len(addressTypes)}
 		}
 	}
 	return api.KubernetesEndpoints{}
+}
+
+// listPorts gives the pods of a headless Service that declares no port the one that the inventory has named by its number.
+func listPorts(slice *discoveryv1.EndpointSlice, port string) []discoveryv1.EndpointPort {
+	if number, err := strconv.ParseUint(port, 10, 16); err == nil && len(slice.Ports) == 0 && len(slice.Endpoints) > 0 {
+		return []discoveryv1.EndpointPort{{Port: new(int32(number))}}
+	}
+	return slice.Ports
 }
 
 // rankEndpoint returns a lower number for a preferred endpoint, and -1 for one that must get no call.

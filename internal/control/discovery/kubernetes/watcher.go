@@ -163,7 +163,8 @@ func (w *Watcher) FindEndpoints(service inventory.KubernetesService, previous ap
 	defer w.mutex.Unlock()
 	switch {
 	case w.failure != "":
-		return api.KubernetesEndpoints{Addresses: previous.Addresses, Problem: "the watch has failed: " + w.failure}, false
+		previous.Problem = "the watch has failed: " + w.failure
+		return previous, false
 	case w.services == nil:
 		return previous, false
 	}
