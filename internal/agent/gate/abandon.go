@@ -25,7 +25,8 @@ var errAbandoned = errors.New("the client closed its connection while its reques
 // proxyConnection bounds the age of the input on a shared connection, without a common clock. After a cut
 // link or a paused proxy, TCP delivers requests whose clients have long given up.
 type proxyConnection struct {
-	site domain.Site
+	site        domain.Site
+	multiplexer *eventloop.Multiplexer
 	// confirmedAt is when the gate sent the last heartbeat that has come back. Whatever the proxy wrote before
 	// then has arrived. It is nil once the heartbeats have ended.
 	confirmedAt atomic.Pointer[time.Time]

@@ -273,8 +273,8 @@ func (g *Gate) addSession(s *session) {
 	defer g.mutex.Unlock()
 	g.sessions[s] = struct{}{}
 	g.announceTargetLocked(s)
-	if g.silentSweepCounts == nil {
-		g.silentSweepCounts = map[string]int{}
+	if g.silences == nil {
+		g.silences = map[*proxyConnection]silence{}
 		time.AfterFunc(gatewire.HeartbeatInterval, g.sweepSessions)
 	}
 }

@@ -30,9 +30,8 @@ type holdCoordinator struct {
 	// hold waits for.
 	watchers, unacknowledged map[net.Conn]struct{}
 	lastHoldID               uint64
-	// silentSweepCounts maps a relay to the number of sweeps since its last heartbeat. It is nil while
-	// no sweep is scheduled.
-	silentSweepCounts map[string]int
+	// silences has the connections of the sessions. It is nil while no sweep is scheduled.
+	silences map[*proxyConnection]silence
 }
 
 func (h *holdCoordinator) listSessions() []*session {

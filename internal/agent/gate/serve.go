@@ -83,11 +83,10 @@ func (d *dispatcher) serveHello(ctx context.Context, proxy net.Conn, shared *pro
 	if gate.connectionCount.Add(1) > maxPinnedConnectionCount {
 		eventloop.Unwrap(proxy).Distribute()
 	}
-	shared = &proxyConnection{site: link.GetPeer(proxy).Site}
+	shared = &proxyConnection{site: link.GetPeer(proxy).Site, multiplexer: eventloop.NewMultiplexer(proxy)}
 	shared.confirmedAt.Store(new(time.Now()))
-	multiplexer := eventloop.NewMultiplexer(proxy)
 	_ = gatewire.WriteFrame(proxy, gatewire.FrameReply, gatewire.FeatureCloseChecks, nil)
-	err := multiplexer.Serve(func(stream *eventloop.Conn) { d.serveProxy(ctx, stream, shared) })
+	err := shared.multiplexer.Serve(func(stream *eventloop.Conn) { d.serveProxy(ctx, stream, shared) })
 	slog.Debug("shared connection ended", "address", proxy.RemoteAddr(), "reason", err)
 	return nil
 }
@@ -116,7 +115,7 @@ func (g *Gate) serveConnection(ctx context.Context, proxy net.Conn, shared *prox
 		if shared == nil {
 			return errors.New("heartbeats need a shared connection")
 		}
-		g.serveHeartbeats(proxy, shared, hello)
+		g.serveHeartbeats(proxy, shared)
 		return nil
 	case gatewire.PurposeGreeting:
 		return g.serveGreeting(ctx, proxy)

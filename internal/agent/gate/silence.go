@@ -9,8 +9,25 @@ import (
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 )
 
-// serveHeartbeats exchanges heartbeats with one relay until their stream ends.
-func (g *Gate) serveHeartbeats(proxy net.Conn, shared *proxyConnection, hello gatewire.Hello) {
+// silence describes one connection of a proxy, whose other connections may take another path.
+type silence struct {
+	// sweepCount is the number of sweeps since the last heartbeat that followed no input.
+	sweepCount   int
+	receiveCount uint64
+}
+
+// addSweep does not count while input arrives on connection, since the heartbeat may be behind it. connection may be nil.
+func (s silence) addSweep(connection *proxyConnection) silence {
+	if connection != nil {
+		if receiveCount := connection.multiplexer.GetReceiveCount(); receiveCount != s.receiveCount {
+			return silence{s.sweepCount, receiveCount}
+		}
+	}
+	return silence{s.sweepCount + 1, s.receiveCount}
+}
+
+// serveHeartbeats exchanges the heartbeats of shared until their stream ends.
+func (g *Gate) serveHeartbeats(proxy net.Conn, shared *proxyConnection) {
 	defer proxy.Close()
 	var reporter unansweredReporter
 	// The rest of what an outage has delayed arrives right after the end of this stream.
@@ -28,7 +45,9 @@ func (g *Gate) serveHeartbeats(proxy net.Conn, shared *proxyConnection, hello ga
 		}
 		shared.confirmedAt.Store(&sentAt)
 		g.mutex.Lock()
-		delete(g.silentSweepCounts, hello.RelayID)
+		if _, hasSessions := g.silences[shared]; hasSessions {
+			g.silences[shared] = silence{receiveCount: shared.multiplexer.GetReceiveCount()}
+		}
 		g.mutex.Unlock()
 		reporter.reportSessions(g, shared)
 	}
@@ -41,20 +60,20 @@ func (g *Gate) sweepSessions() {
 	defer g.mutex.Unlock()
 	// The silence is counted in steps, so that a pause of the agent uses up only one.
 	maxSilentSweepCount := int(g.config.SilenceTimeout / gatewire.HeartbeatInterval)
-	counts := map[string]int{}
+	silences := map[*proxyConnection]silence{}
 	for s := range g.sessions {
-		counts[s.relayID] = g.silentSweepCounts[s.relayID] + 1
+		silences[s.connection] = g.silences[s.connection].addSweep(s.connection)
 		// A session that makes progress is spared, since it may have recovered before the heartbeats.
 		consumedCount := s.consumedCount.Load()
 		isStalled := consumedCount == s.sweptCount
 		s.sweptCount = consumedCount
-		if isStalled && counts[s.relayID] > maxSilentSweepCount && s.abortIfInFlight() {
+		if isStalled && silences[s.connection].sweepCount > maxSilentSweepCount && s.abortIfInFlight() {
 			slog.Warn("closed a transaction of a silent proxy", "resource", g.config.Resource, "address", s.proxy.RemoteAddr())
 		}
 	}
-	g.silentSweepCounts = nil
+	g.silences = nil
 	if len(g.sessions) > 0 {
-		g.silentSweepCounts = counts
+		g.silences = silences
 		time.AfterFunc(gatewire.HeartbeatInterval, g.sweepSessions)
 	}
 }

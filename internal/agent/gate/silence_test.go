@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ type cuttableListener struct {
 	net.Listener
 	t                    testing.TB
 	replyCut, requestCut *sync.RWMutex
+	// pathCut applies to both directions of the connections that are accepted while it is current.
+	pathCut *atomic.Pointer[sync.RWMutex]
 }
 
 type cuttableWriter struct {
@@ -48,16 +51,17 @@ func (l cuttableListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	pathCut := l.pathCut.Load()
 	go func() {
 		defer gate.Close()
 		defer proxy.Close()
 		var directions sync.WaitGroup
 		defer directions.Wait()
 		directions.Go(func() {
-			_, _ = io.Copy(cuttableWriter{proxy, l.replyCut}, gate)
+			_, _ = io.Copy(cuttableWriter{cuttableWriter{proxy, pathCut}, l.replyCut}, gate)
 			gatewire.CloseWrite(proxy)
 		})
-		_, _ = io.Copy(cuttableWriter{gate, l.requestCut}, proxy)
+		_, _ = io.Copy(cuttableWriter{cuttableWriter{gate, pathCut}, l.requestCut}, proxy)
 		gatewire.CloseWrite(gate)
 	}()
 	return inner.Accept()
@@ -87,6 +91,33 @@ func TestTransactionsOfAnUnreachableProxyReleaseTheirLocks(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "1", f.queryText(idle, "SELECT total::text FROM counter"))
 	require.Error(t, f.execute(locker, "COMMIT"))
+}
+
+func TestSessionsOfAFailedPathEndAlthoughTheirProxyHasAnother(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	config := buildPostgresConfig(t, server)
+	config.SilenceTimeout = gatewire.SilenceTimeout // instead of the fixture's extension
+	f := postgresFixture{server: server, fixture: startFixture(t, config)}
+	admin := f.connectDirectly("CREATE TABLE counter AS SELECT 0 AS total")
+	idle := f.connect()
+	f.connect("BEGIN; UPDATE counter SET total = total + 10")
+	failedPath := f.pathCut.Swap(new(sync.RWMutex))
+	failedPath.Lock()
+	restorePath := sync.OnceFunc(failedPath.Unlock)
+	defer restorePath()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+
+	_, err := admin.Exec(ctx, "UPDATE counter SET total = total + 1")
+	require.NoError(t, err, "the transaction keeps its lock")
+	_, err = idle.Exec(ctx, "UPDATE counter SET total = total + 100")
+	require.Error(t, err)
+	require.NoError(t, ctx.Err(), "the idle session hangs")
+
+	restorePath()
+	require.Eventually(t, func() bool { return f.getPrimary().CountSessions() == 0 }, testTimeout, time.Millisecond)
+	require.Equal(t, "1", f.queryText(f.connect(), "SELECT total::text FROM counter"))
 }
 
 func TestLongTransactionsAndSlowReadersOfALiveProxyContinue(t *testing.T) {

@@ -9,7 +9,7 @@ const PurposeHeartbeat Purpose = "heartbeat"
 const (
 	// HeartbeatInterval separates the heartbeats of one relay.
 	HeartbeatInterval = 250 * time.Millisecond
-	// SilenceTimeout is the time without a heartbeat after which a gate ends the relay's transactions.
+	// SilenceTimeout is the time without a heartbeat after which a gate ends the transactions of that connection.
 	SilenceTimeout = 2 * time.Second
 )
 

@@ -83,10 +83,16 @@ func (g *gateClient) observeRoute(multiplexer *eventloop.Multiplexer) error {
 }
 
 // isSilent reports whether the gate has sent no heartbeat within maxSilence.
-func (g *gateClient) isSilent() bool {
+func (g *gateClient) isSilent() bool { return g.findLiveMultiplexer() == nil }
+
+// findLiveMultiplexer returns that of the current connection, or nil if there is none or it is silent.
+func (g *gateClient) findLiveMultiplexer() *eventloop.Multiplexer {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.current == nil || g.current.isSilentFor(maxSilence+g.relay.LatencyAllowance)
+	if g.current == nil || g.current.isSilentFor(maxSilence+g.relay.LatencyAllowance) {
+		return nil
+	}
+	return g.current.multiplexer
 }
 
 func (c *sharedConnection) isSilentFor(duration time.Duration) bool {

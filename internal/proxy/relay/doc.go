@@ -8,7 +8,7 @@
 //   - A new stream needs no round trip. Each has a window of 2 MiB in each direction, so a slow client delays no other.
 //   - Without a heartbeat for 0.5 s, new sessions wait at the proxy, from where they can still go to another primary. Once one is
 //     1 s overdue, the proxy connects again, and open sessions keep the old connection. Those close 1 s after the proxy learns of
-//     a new primary.
+//     a new primary, or once the old connection has stayed silent for 3 s beside a new one that works.
 //   - A connection without a session closes after 2 minutes.
 //
 // A delayed request must not start once its client has closed the connection or its sending side. That close can wait behind a

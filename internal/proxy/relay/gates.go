@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"sync"
@@ -102,7 +103,7 @@ func (g *gateClient) dialGate(ctx context.Context) (net.Conn, error) {
 }
 
 // maintainConnection connects, and echoes heartbeats until they fail or are not needed. It retires a connection
-// whose heartbeat is overdue. Open sessions keep that one, since it may recover.
+// whose heartbeat is overdue. Open sessions keep that one while it may recover.
 func (g *gateClient) maintainConnection(shared *sharedConnection) {
 	nextAttempt := time.Now().Add(gatewire.HeartbeatInterval)
 	shared.multiplexer, shared.hasCloseChecks, shared.err = g.startMultiplexer()
@@ -155,13 +156,16 @@ func (g *gateClient) startMultiplexer() (_ *eventloop.Multiplexer, hasCloseCheck
 
 func (g *gateClient) echoHeartbeats(shared *sharedConnection, retire func()) {
 	r := g.relay
-	gate, err := g.openStream(r.ctx, shared)
+	if shared.err != nil {
+		return
+	}
+	gate, err := shared.multiplexer.OpenStream()
 	if err != nil {
 		return
 	}
 	defer gate.Close()
 	err = gatewire.WriteHello(gate, gatewire.Hello{Purpose: gatewire.PurposeHeartbeat, Resource: r.Resource, RelayID: r.id}, nil)
-	isRetired := false
+	isRetired, outage := false, outageTracker{}
 	for heartbeat := []byte{0}; err == nil && r.ctx.Err() == nil && g.wasUsedWithin(unusedTimeout); _, err = gate.Write(heartbeat) {
 		for err = os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded); {
 			if isRetired && shared.multiplexer.CountStreams() <= 1 {
@@ -172,6 +176,12 @@ func (g *gateClient) echoHeartbeats(shared *sharedConnection, retire func()) {
 			if err != nil {
 				isRetired = true
 				retire()
+			}
+			if errors.Is(err, os.ErrDeadlineExceeded) && outage.recordTimeout(shared.multiplexer, g.findLiveMultiplexer()) {
+				slog.Warn("closing the sessions of a silent connection to a gate that answers on another", "resource", r.Resource,
+					"address", shared.multiplexer.GetRemoteAddress())
+				shared.multiplexer.Abort()
+				return
 			}
 		}
 		if err != nil {

@@ -52,6 +52,7 @@ type Multiplexer struct {
 	localPeer atomic.Pointer[Multiplexer]
 	// sendBatchFunc saves an allocation for each batch.
 	sendBatchFunc func()
+	receiveCount  atomic.Uint64
 
 	// mutex is taken after that of a stream.
 	mutex   sync.Mutex
@@ -89,6 +90,7 @@ func (m *Multiplexer) Serve(handle func(*Conn)) error {
 	defer unpairedMultiplexers.CompareAndDelete(m.getAddresses(), m)
 	var frameErr error
 	err := m.reader.Consume(func() Action {
+		m.receiveCount.Add(1)
 		frameErr = m.receiveFrames(&handlers, handle)
 		if frameErr != nil {
 			return Stop
@@ -181,6 +183,20 @@ func (m *Multiplexer) CountStreams() int {
 	defer m.mutex.Unlock()
 	return len(m.streams)
 }
+
+// GetReceiveCount returns a number that grows whenever input arrives.
+func (m *Multiplexer) GetReceiveCount() uint64 { return m.receiveCount.Load() }
+
+// Abort ends every stream, and discards the output that the peer has not received.
+func (m *Multiplexer) Abort() {
+	_ = rawsocket.Control(m.socket, func(descriptor int) {
+		_ = unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
+	_ = m.socket.Close()
+}
+
+// GetRemoteAddress returns the peer's address.
+func (m *Multiplexer) GetRemoteAddress() string { return m.socket.RemoteAddr().String() }
 
 func (m *Multiplexer) findStream(id uint32) *stream {
 	m.mutex.Lock()
