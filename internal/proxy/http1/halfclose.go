@@ -1,11 +1,21 @@
 package http1
 
 import (
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"siteshift.example/siteshift/internal/transport/rawsocket"
+)
+
+// A client that has not reset its connection within probeTimeout still awaits its response.
+const (
+	probeTimeout      = 200 * time.Millisecond
+	probePollInterval = 2 * time.Millisecond
 )
 
 // closeProbe distinguishes a client that has closed its connection from one that has only shut down its
@@ -75,4 +85,32 @@ func (c *serverConnection) hasClientDisconnected() bool {
 		eventCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor)}}, 0)
 	})
 	return err != nil || eventCount > 0
+}
+
+// GetClientCheck returns a function that ends the context of the request that writer answers, if its client has closed the
+// connection. Unlike the sweep, it finds a close behind an unread body. It does nothing for the writer of another server.
+func GetClientCheck(writer http.ResponseWriter) (checkClient func()) {
+	switch w := writer.(type) {
+	case *responseWriter:
+		return w.connection.checkClient
+	case drainingWriter:
+		return w.connection.checkClient
+	}
+	return func() {}
+}
+
+func (c *serverConnection) checkClient() {
+	hasInputEnded := false
+	_ = rawsocket.Control(c.Conn, func(descriptor int) { hasInputEnded = rawsocket.HasEvent(descriptor, unix.POLLRDHUP) }) // The sweep finds a closed socket.
+	if !hasInputEnded {
+		return
+	}
+	c.probeClient()
+	for range probeTimeout / probePollInterval {
+		if c.hasClientDisconnected() {
+			c.cancel()
+			return
+		}
+		time.Sleep(probePollInterval)
+	}
 }

@@ -3,6 +3,7 @@ package httpproxy
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"runtime/debug"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
 
 	"siteshift.example/siteshift/internal/proxy/httpmessage"
 	"siteshift.example/siteshift/internal/proxy/overload"
@@ -37,16 +39,19 @@ type admissionQueue struct {
 	shedCount, criticalShedCount atomic.Uint64
 }
 
-// sendAdmitted sends c to the instances of this site once its service has room for it.
+// sendAdmitted sends c to the instances of this site once its service has room for it. finishAdmission must follow a response.
 func (p *Proxy) sendAdmitted(c *call, options attemptOptions) (response *http.Response, err error) {
 	queue := c.service.admission
 	isStream := c.isTunnel || c.request.Header["Upgrade"] != nil || acceptsOnlyEvents(c.request.Header)
 	if !isStream && !c.service.DisableOverloadControl {
 		err = queue.awaitAdmission(c, &p.queuedCount)
-		defer func() { queue.finishCall(c, err) }()
+		c.admittedBy = queue
 	}
 	if err == nil {
 		response, err = p.tryUpstreams(c, p.node.Site, options)
+	}
+	if err != nil {
+		c.finishAdmission(err)
 	}
 	if errors.Is(err, errShed) && c.ticket.IsCritical {
 		queue.criticalShedCount.Add(1)
@@ -64,6 +69,7 @@ func (q *admissionQueue) awaitAdmission(c *call, totalQueuedCount *atomic.Int32)
 	defer q.mutex.Unlock()
 	q.limiter.Admit(&c.ticket, name, time.Now())
 	if c.ticket.State == overload.Queued {
+		c.wasDelayed = true
 		totalQueuedCount.Add(1)
 		defer totalQueuedCount.Add(-1)
 		q.waitLocked(c.request.Context(), &c.ticket, c.service.Name)
@@ -116,7 +122,13 @@ func (q *admissionQueue) advanceLimiter(serviceName string) {
 	}
 }
 
-func (q *admissionQueue) finishCall(c *call, err error) {
+// finishAdmission does nothing after its first call.
+func (c *call) finishAdmission(err error) {
+	q := c.admittedBy
+	if q == nil {
+		return
+	}
+	c.admittedBy = nil
 	result := overload.Answered
 	if err != nil && c.request.Context().Err() != nil {
 		result = overload.Abandoned
@@ -130,13 +142,32 @@ func (q *admissionQueue) finishCall(c *call, err error) {
 	}
 }
 
+// awaitedBody ends the admission of a call at the start of its response body, since a service may send its headers before it does the work.
+type awaitedBody struct {
+	io.ReadCloser
+	call *call
+}
+
+func (b awaitedBody) Read(buffer []byte) (int, error) {
+	size, err := b.ReadCloser.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		b.call.finishAdmission(nil)
+	} else {
+		b.call.finishAdmission(err)
+	}
+	return size, err
+}
+
+// Unwrap lets http1.CopyBody splice.
+func (b awaitedBody) Unwrap() io.Reader { return b.ReadCloser }
+
 // writeShedResponse gives gRPC a status, so that its clients' retry policies apply.
 func (c *call) writeShedResponse(cause error) {
 	header := c.writer.Header()
 	if c.origin == originPeer {
 		header.Set(shedHeader, "true")
 	} else if isGRPC(c.request.Header) {
-		c.writeGRPCUnavailable(cause)
+		c.writeGRPCStatus(codes.Unavailable, cause)
 		return
 	}
 	header.Set("Retry-After", "1")

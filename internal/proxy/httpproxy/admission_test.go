@@ -2,6 +2,7 @@ package httpproxy_test
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -74,4 +75,24 @@ func TestServiceWithoutOverloadControlGetsEveryCall(t *testing.T) {
 	f := newFixtureWithHandler(t, echoBody, func(inv *inventory.Inventory) { inv.Services[0].DisableOverloadControl = true })
 	f.north.FillQueue("orders")
 	require.Equal(t, http.StatusOK, f.callIngress("GET /", "").status)
+}
+
+func TestACallIsUnansweredUntilItsResponseBodyBegins(t *testing.T) {
+	parts := make(chan string)
+	f := newFixtureWithHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
+		_ = http.NewResponseController(writer).Flush()
+		for part := range parts {
+			_, _ = io.WriteString(writer, part)
+			_ = http.NewResponseController(writer).Flush()
+		}
+	})
+	defer close(parts)
+	response, err := f.client.Do(newRequest(t, f.north.ingress, "GET /report", nil))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, 1, f.north.CountAdmittedCalls("orders"))
+	parts <- "a"
+	_, err = io.ReadFull(response.Body, make([]byte, 1))
+	require.NoError(t, err)
+	require.Zero(t, f.north.CountAdmittedCalls("orders"))
 }

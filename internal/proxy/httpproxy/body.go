@@ -93,6 +93,8 @@ type streamedBody struct {
 	copied   []byte
 	// replayable is set from the first attempt at a peer or a gRPC instance.
 	replayable *replayableBody
+	// confirmClient, unless nil, precedes the end of a delayed body, whose size may have kept its client's close from arriving.
+	confirmClient atomic.Pointer[func() error]
 }
 
 // openReader returns the body of the next attempt.
@@ -111,6 +113,11 @@ func (b *streamedBody) Read(buffer []byte) (int, error) {
 	b.readEventCount.Add(1)
 	count, err := b.source.Read(buffer)
 	b.readEventCount.Add(1)
+	if confirm := b.confirmClient.Load(); confirm != nil && err == io.EOF {
+		if err := (*confirm)(); err != nil {
+			return 0, err
+		}
+	}
 	if b.isCopied && len(b.copied) <= maxBufferedBodySize && count > 0 {
 		b.copied = append(b.copied, buffer[:count]...)
 	}

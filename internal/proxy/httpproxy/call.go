@@ -52,6 +52,10 @@ type call struct {
 	// ticket is the call's entry in the admissionQueue of its service.
 	ticket overload.Ticket
 	isShed bool
+	// admittedBy, unless nil, has yet to get the end of ticket.
+	admittedBy *admissionQueue
+	// wasDelayed is set once the call has waited for a hold or for its admission.
+	wasDelayed bool
 	// isStream is set if the call is in the proxy's streamTable.
 	isStream bool
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/proxy/http1"
 	"siteshift.example/siteshift/internal/proxy/httpmessage"
 )
 
@@ -54,6 +55,23 @@ func (c *call) canRetry(err error) bool {
 	return errors.Is(err, errNotSent) && !errors.Is(err, errRetryBudget) && !errors.Is(err, errShed) && c.body.isIntact()
 }
 
+// confirmClient keeps a delayed request from starting once its client has left, since it could overwrite a later one.
+func (c *call) confirmClient() error {
+	if !c.wasDelayed {
+		return nil
+	}
+	c.wasDelayed = false
+	ctx, checkClient := c.request.Context(), http1.GetClientCheck(c.writer)
+	confirm := func() error {
+		checkClient()
+		return ctx.Err()
+	}
+	if c.body.stream != nil {
+		c.body.stream.confirmClient.Store(&confirm)
+	}
+	return confirm()
+}
+
 func (c *call) finishDispatch() {
 	c.service.openCount.Add(-1)
 	if c.isRetry {
@@ -82,6 +100,9 @@ func (p *Proxy) sendToSite(c *call, site domain.Site, options attemptOptions) (*
 }
 
 func (p *Proxy) tryUpstreams(c *call, site domain.Site, options attemptOptions) (*http.Response, error) {
+	if err := c.confirmClient(); err != nil {
+		return nil, err
+	}
 	isRemote := site != p.node.Site
 	lastError, group := errNotSent, p.getUpstreamGroup(c.service, site)
 	var preferred *upstream

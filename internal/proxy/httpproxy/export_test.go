@@ -1,6 +1,7 @@
 package httpproxy
 
 import (
+	"context"
 	"time"
 
 	"siteshift.example/siteshift/internal/proxy/overload"
@@ -22,4 +23,19 @@ func (p *Proxy) FillQueue(serviceName string) {
 			q.limiter.Finish(tickets[len(tickets)/4-1], overload.Answered, now)
 		}
 	}
+}
+
+// CountAdmittedCalls returns the number of calls that the service's limiter takes for unanswered.
+func (p *Proxy) CountAdmittedCalls(serviceName string) int {
+	q := p.findService(serviceName).admission
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.limiter.CountOpenCalls()
+}
+
+// HoldPinnedCalls holds the calls that are pinned to resource until release, or for maxHoldTime.
+func (p *Proxy) HoldPinnedCalls(resource string) (release func()) {
+	ctx, release := context.WithCancel(p.lifetime)
+	p.holds.startHold(ctx, resource, p.state.Load().steering)
+	return release
 }

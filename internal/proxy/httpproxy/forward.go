@@ -1,8 +1,10 @@
 package httpproxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -10,6 +12,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/proxy/http1"
@@ -46,9 +49,14 @@ func (p *Proxy) forwardCall(c *call) {
 	}
 	stopWatch := p.watchSourceStream(c, p.getMinDrainDelay(), c.body.abortCall)
 	defer stopWatch()
+	defer c.finishAdmission(context.Canceled)
 	response, err := p.dispatchRequest(c)
 	stopWatch()
 	c.markAnswered()
+	if stream != nil {
+		// A client that has its response may close right after its upload.
+		stream.confirmClient.Store(nil)
+	}
 	if err != nil {
 		c.writeDispatchError(err)
 		return
@@ -58,6 +66,11 @@ func (p *Proxy) forwardCall(c *call) {
 	exchange := response.Body.(httpmessage.ResponseBody)
 	isBodyDue := response.ContentLength == 0 || exchange.IsReadable()
 	body := newStreamBody(response)
+	if isBodyDue || body != nil || stream != nil && !stream.isFinished.Load() {
+		c.finishAdmission(nil)
+	} else if c.admittedBy != nil {
+		response.Body = awaitedBody{response.Body, c}
+	}
 	if body != nil {
 		response.Body = body
 		defer p.watchSourceStream(c, 0, body.startDrain)()
@@ -76,7 +89,7 @@ func (p *Proxy) forwardCall(c *call) {
 		}
 		// A direct client reports a lost connection as UNAVAILABLE, and a reset stream as INTERNAL.
 		c.headOutcome = api.OutcomeReset
-		for name, values := range newUnavailableStatus(errConnectionLost) {
+		for name, values := range newGRPCStatus(codes.Unavailable, errConnectionLost) {
 			c.writer.Header()[http.TrailerPrefix+name] = values
 		}
 	}
@@ -212,16 +225,26 @@ func (c *call) closeIfUploading() {
 	}
 }
 
-func (c *call) writeGRPCUnavailable(cause error) {
-	maps.Copy(c.writer.Header(), newUnavailableStatus(cause))
+// resetCodes has the resets that a direct gRPC client does not report as INTERNAL.
+var resetCodes = map[http2.ErrCode]codes.Code{
+	http2.ErrCodeCancel: codes.Canceled, http2.ErrCodeEnhanceYourCalm: codes.ResourceExhausted, http2.ErrCodeInadequateSecurity: codes.PermissionDenied,
+}
+
+func (c *call) writeGRPCStatus(code codes.Code, cause error) {
+	maps.Copy(c.writer.Header(), newGRPCStatus(code, cause))
 	c.writer.Header().Set("Content-Type", "application/grpc")
 }
 
 func (c *call) writeDispatchError(err error) {
 	c.closeIfUploading()
+	reset, isReset := errors.AsType[http2.StreamError](err)
 	switch hasMoved := errors.Is(context.Cause(c.request.Context()), errServiceMoved); {
 	case hasMoved && isGRPC(c.request.Header):
-		c.writeGRPCUnavailable(errServiceMoved)
+		c.writeGRPCStatus(codes.Unavailable, errServiceMoved)
+		return
+	case isReset && isGRPC(c.request.Header):
+		// Clients take status 502 for UNAVAILABLE, and may repeat the call.
+		c.writeGRPCStatus(cmp.Or(resetCodes[reset.Code], codes.Internal), fmt.Errorf("the service reset the call with %s", reset.Code))
 		return
 	case errors.Is(err, errShed):
 		c.isShed = true

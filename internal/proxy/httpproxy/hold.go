@@ -133,6 +133,7 @@ func (p *Proxy) admitPinnedCall(c *call, steering *routing.Steering, arrivedAt t
 		c.holds, c.baggage.resource = p.holds, resource
 		return true
 	}
+	c.wasDelayed = true
 	select {
 	case <-released:
 	case <-time.After(time.Until(retryAt)):

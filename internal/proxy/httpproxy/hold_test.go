@@ -1,9 +1,15 @@
 package httpproxy_test
 
 import (
+	"bufio"
 	"context"
+	"errors"
+	"io"
+	"net"
 	"net/http"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +22,7 @@ import (
 	"siteshift.example/siteshift/internal/identity/identitytest"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/proxy/httpproxy"
 )
 
 // startHandoffFixture starts north's gate of orders-db, and returns once north's proxy watches it.
@@ -103,4 +110,44 @@ func TestOpenPinnedCallKeepsCallingAndCannotBlockHandoff(t *testing.T) {
 	require.Equal(t, "north", f.sendRequest(newRequest(t, f.north.egress, "POST /pinned", nil, "Baggage", baggage)).instance)
 	northGate.Redirect(domain.Route{Epoch: 4, Site: "ridge"})
 	require.Equal(t, "ridge", (<-pending).instance, "the nested call waited for the hold to expire")
+}
+
+func TestAHeldUploadRunsOnlyIfItsClientStillWaits(t *testing.T) {
+	const head = "POST /pinned HTTP/1.1\r\nHost: orders\r\n"
+	for name, request := range map[string]string{
+		"chunked": head + "Transfer-Encoding: chunked\r\n\r\n5\r\norder\r\n0\r\n\r\n",
+		// The close of this one arrives only once the proxy reads the body.
+		"large": head + "Content-Length: 300000\r\n\r\n" + strings.Repeat("x", 300000),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var completeCount atomic.Int32
+			f := newFixtureWithHandler(t, func(_ http.ResponseWriter, request *http.Request) {
+				if _, err := io.Copy(io.Discard, request.Body); err == nil {
+					completeCount.Add(1)
+				}
+			})
+			defer f.north.HoldPinnedCalls("orders-db")()
+			listener := openListener(t)
+			sendRequest := func() *net.TCPConn {
+				client, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+				require.NoError(t, err)
+				t.Cleanup(func() { _ = client.Close() })
+				require.NoError(t, errors.Join(client.SetWriteBuffer(1<<20), client.SetDeadline(time.Now().Add(testTimeout))))
+				_, err = io.WriteString(client, request)
+				require.NoError(t, err)
+				return client
+			}
+			require.NoError(t, sendRequest().Close())
+			halfClosed := sendRequest()
+			require.NoError(t, halfClosed.CloseWrite())
+			go func() { _ = httpproxy.Serve(t.Context(), listener, f.north.ServeIngress) }()
+			response, err := http.ReadResponse(bufio.NewReader(halfClosed), nil)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, http.StatusOK, response.StatusCode)
+			f.waitForTraffic(2)
+			require.EqualValues(t, 1, completeCount.Load())
+		})
+	}
 }

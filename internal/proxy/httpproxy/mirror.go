@@ -49,6 +49,7 @@ func (p *Proxy) startMirror(c *call, counters *operationCounters) {
 		defer panics.Recover(func(error) { cancel() })
 		startTime, outcome := time.Now(), api.OutcomeReset
 		response, err := p.dispatchRequest(mirror)
+		mirror.finishAdmission(err)
 		latency := time.Since(startTime)
 		if errors.Is(err, errNotSent) || errors.Is(err, errShed) {
 			return

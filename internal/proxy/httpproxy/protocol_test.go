@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -215,4 +216,22 @@ func BenchmarkCall(b *testing.B) {
 		})
 		f.setWeight(100)
 	}
+}
+
+func TestAResetBeforeTheHeadersOfAGRPCCallIsNotRetryable(t *testing.T) {
+	start := func(name string) []string {
+		return []string{startInstance(t, name, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, func(server *httptest.Server) {
+			server.Config.Protocols = &http.Protocols{}
+			server.Config.Protocols.SetUnencryptedHTTP2(true)
+		})}
+	}
+	f := newFixture(t, start("north"), start("ridge"))
+	client, err := grpc.NewClient("passthrough:///"+f.north.egress.Addr().String(),
+		grpc.WithAuthority("orders"), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer client.Close()
+	f.runAtBothSites(t, func(t *testing.T) {
+		err := client.Invoke(t.Context(), "/shop.Orders/Place", wrapperspb.String("order"), new(wrapperspb.StringValue))
+		require.Equal(t, codes.Internal, status.Code(err), err)
+	})
 }

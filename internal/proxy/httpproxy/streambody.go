@@ -65,16 +65,16 @@ func newStreamBody(response *http.Response) *streamBody {
 		body.parseHeader, body.startEnding = parseWebSocketHeader, func() []byte { return webSocketCloseFrame }
 	case isGRPC(response.Header):
 		body.parseHeader, body.startEnding = parseGRPCHeader, func() []byte {
-			response.Trailer = newUnavailableStatus(errServiceMoved)
+			response.Trailer = newGRPCStatus(codes.Unavailable, errServiceMoved)
 			return nil
 		}
 	}
 	return body
 }
 
-// newUnavailableStatus returns the fields that end a gRPC call because of cause.
-func newUnavailableStatus(cause error) http.Header {
-	return http.Header{"Grpc-Status": {strconv.Itoa(int(codes.Unavailable))}, "Grpc-Message": {"siteshift proxy: " + cause.Error()}}
+// newGRPCStatus returns the fields that end a gRPC call because of cause.
+func newGRPCStatus(code codes.Code, cause error) http.Header {
+	return http.Header{"Grpc-Status": {strconv.Itoa(int(code))}, "Grpc-Message": {"siteshift proxy: " + cause.Error()}}
 }
 
 func hasContentType(header http.Header, prefix string) bool {

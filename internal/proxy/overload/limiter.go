@@ -80,6 +80,9 @@ func (l *Limiter) GetStatus() Status {
 	return status
 }
 
+// CountOpenCalls returns the number of admitted calls that count against a limit.
+func (l *Limiter) CountOpenCalls() int { return l.open.length }
+
 // Admit sets the state of t, a call of the named operation.
 func (l *Limiter) Admit(t *Ticket, operationName []byte, now time.Time) {
 	l.Advance(now)

@@ -18,7 +18,7 @@ type Result uint8
 
 // The results.
 const (
-	// Answered means that the response headers have arrived.
+	// Answered means that the response has begun.
 	Answered Result = iota
 	// Abandoned means that the client has left before that.
 	Abandoned
