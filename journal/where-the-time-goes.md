@@ -185,3 +185,8 @@ Adoption took 14 to 48 s with the new order and 20 to 38 s at 8fd8432b, which ha
 | The same: TPC-B | 3.2, 3.6, 3.8 | 3.8, 3.7, 3.8 |
 
 The stall is no worse. **The highest rate of reads is probably 5 to 10% lower,** which fits the event loops' later growth. `make bench`, whose median stall was 73 ms, was not run.
+
+## Faults on separate machines
+
+Question: do the 5 s of a cutover hold through a power loss, a killed control leader and a slow host, now that a lapsed lease starts no election and a batch retries a member alone?
+One machine cannot cut the power of one host, or give it cores and a disk of its own. A tenth of the size is the smallest estate with several databases of a batch on each host.
