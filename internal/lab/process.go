@@ -206,7 +206,7 @@ func (l *Lab) spawnProcess(spec processSpec, claim *os.File, reportExit func(err
 		return err
 	}
 	defer marker.Close()
-	profile := runtimeProfiles[spec.Role]
+	profile := getRuntimeProfile(spec.Role)
 	command := exec.Command(l.state.Executable, spec.Arguments...)
 	command.Dir, command.Stdout, command.Stderr, command.ExtraFiles = "/", logFile, logFile, []*os.File{marker}
 	// The caller's libpq variables and home directory must not reach the nodes' connections.

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"fmt"
 	"os/exec"
 	"runtime"
 	"time"
@@ -19,11 +20,16 @@ type runtimeProfile struct {
 	timerSlack time.Duration
 }
 
-// runtimeProfiles omits the agents and the proxies, which run as in production.
-var runtimeProfiles = map[Role]runtimeProfile{
-	RoleService: {[]string{"GOGC=400"}, relaxedTimerSlack},
-	RoleControl: {[]string{"GOMAXPROCS=4"}, relaxedTimerSlack},
-	RoleLink:    {[]string{"GOMAXPROCS=4"}, relaxedTimerSlack},
+// getRuntimeProfile leaves the agents and the proxies as in production.
+func getRuntimeProfile(role Role) runtimeProfile {
+	switch role {
+	case RoleService:
+		return runtimeProfile{[]string{"GOGC=400"}, relaxedTimerSlack}
+	case RoleControl, RoleLink:
+		return runtimeProfile{[]string{fmt.Sprint("GOMAXPROCS=", min(4, runtime.GOMAXPROCS(0)))}, relaxedTimerSlack}
+	default:
+		return runtimeProfile{}
+	}
 }
 
 // startWithTimerSlack starts command. Its threads inherit timerSlack from the thread that forks.
