@@ -60,6 +60,8 @@ type Server struct {
 	greeting        atomic.Pointer[mysqlwire.Greeting]
 	instrumentation sharedRead[instrumentation]
 	rowCountReaders sharedRead[[]string]
+	// batchQueues has the *batchQueue of each threadQuery.
+	batchQueues sync.Map
 	// accounts has the sharedRead of listRecentAccounts for each user name.
 	accounts sync.Map
 	// acceptedPasswords has the positive results of acceptsSession.

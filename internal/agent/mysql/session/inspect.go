@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"fmt"
@@ -28,6 +29,11 @@ var identifierPattern = regexp.MustCompile(`^[ -_a-~]+$`)
 
 // scanRows runs a query with three columns.
 func scanRows(ctx context.Context, inspector *sql.DB, query string, handle func(kind, name, value string)) error {
+	return scanColumns(ctx, inspector, query, func(row []sql.RawBytes) { handle(string(row[0]), string(row[1]), string(row[2])) })
+}
+
+// scanColumns passes each row of query to handle, which must not retain it.
+func scanColumns(ctx context.Context, inspector *sql.DB, query string, handle func(row []sql.RawBytes)) error {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
 	rows, err := inspector.QueryContext(ctx, query)
@@ -35,14 +41,17 @@ func scanRows(ctx context.Context, inspector *sql.DB, query string, handle func(
 		return err
 	}
 	defer rows.Close()
-	for rows.Next() {
-		var kind, name, value sql.RawBytes
-		if err := rows.Scan(&kind, &name, &value); err != nil {
-			return err
-		}
-		handle(string(kind), string(name), string(value))
+	names, err := rows.Columns()
+	row, pointers := make([]sql.RawBytes, len(names)), make([]any, len(names))
+	for index := range row {
+		pointers[index] = &row[index]
 	}
-	return rows.Err()
+	for err == nil && rows.Next() {
+		if err = rows.Scan(pointers...); err == nil {
+			handle(row)
+		}
+	}
+	return cmp.Or(err, rows.Err())
 }
 
 // sharedRead keeps a result for sharedReadLifetime.
@@ -77,46 +86,46 @@ type inspection struct {
 	rowCountReaders []string
 }
 
-const variablesQuery = `SELECT 'variable', VARIABLE_NAME, VARIABLE_VALUE FROM performance_schema.variables_by_thread WHERE THREAD_ID = %[1]d`
+// addRow takes a row of a threadQuery.
+func (i *inspection) addRow(kind, name, value string) {
+	switch {
+	case kind == "variable":
+		if i.variables == nil {
+			i.variables = make(map[string]string, len(variableClasses))
+		}
+		i.variables[name] = value
+	case kind == "user" && name == rowCountVariable:
+	case kind == "user":
+		size, _ := strconv.Atoi(value)
+		i.userVariableNames, i.userVariableSize = append(i.userVariableNames, name), i.userVariableSize+size
+	case kind == "lock":
+		i.lockKind = name
+	default:
+		i.obstacle = name
+	}
+}
+
+const variablesQuery threadQuery = `SELECT THREAD_ID, 'variable', VARIABLE_NAME, VARIABLE_VALUE FROM performance_schema.variables_by_thread FORCE INDEX (PRIMARY)
+	WHERE THREAD_ID IN (%[1]s)`
 
 // Only InnoDB lists its temporary tables. One of another engine shows in the memory that the session's thread has allocated for it.
-var otherStateQuery = `SELECT 'user', CAST(VARIABLE_NAME AS BINARY), LENGTH(VARIABLE_VALUE) FROM performance_schema.user_variables_by_thread WHERE THREAD_ID = %[1]d
-	UNION ALL SELECT 'lock', LOWER(OBJECT_TYPE), 0 FROM performance_schema.metadata_locks WHERE OWNER_THREAD_ID = %[1]d
-	UNION ALL SELECT 'obstacle', 'a statement of PREPARE', 0 FROM performance_schema.prepared_statements_instances
-		WHERE OWNER_THREAD_ID = %[1]d AND STATEMENT_NAME IS NOT NULL
-	UNION ALL SELECT 'obstacle', 'a resource group, or no instrumentation', 0 FROM performance_schema.threads
-		WHERE THREAD_ID = %[1]d AND (RESOURCE_GROUP <> 'USR_default' OR INSTRUMENTED <> 'YES')
-	UNION ALL SELECT 'obstacle', 'a default schema that has been dropped', 0 FROM DUAL
-		WHERE %[3]s <> '' AND NOT EXISTS (SELECT 1 FROM information_schema.SCHEMATA WHERE SCHEMA_NAME = %[3]s)
-	UNION ALL SELECT 'obstacle', 'a temporary table', 0 FROM information_schema.INNODB_SESSION_TEMP_TABLESPACES
-		WHERE ID = %[2]d AND PURPOSE = 'USER' AND SPACE IN (SELECT SPACE FROM information_schema.INNODB_TEMP_TABLE_INFO)
-	UNION ALL SELECT 'obstacle', 'a temporary table', 0 FROM performance_schema.memory_summary_by_thread_by_event_name
-		WHERE THREAD_ID = %[1]d AND CURRENT_COUNT_USED > 0 AND EVENT_NAME IN ` + formatList(tableInstruments)
+var otherStateQuery = threadQuery(`SELECT THREAD_ID, 'user', CAST(VARIABLE_NAME AS BINARY), LENGTH(VARIABLE_VALUE)
+		FROM performance_schema.user_variables_by_thread FORCE INDEX (PRIMARY) WHERE THREAD_ID IN (%[1]s)
+	UNION ALL SELECT OWNER_THREAD_ID, 'lock', LOWER(OBJECT_TYPE), 0 FROM performance_schema.metadata_locks WHERE OWNER_THREAD_ID IN (%[1]s)
+	UNION ALL SELECT OWNER_THREAD_ID, 'obstacle', 'a statement of PREPARE', 0 FROM performance_schema.prepared_statements_instances
+		WHERE OWNER_THREAD_ID IN (%[1]s) AND STATEMENT_NAME IS NOT NULL
+	UNION ALL SELECT THREAD_ID, 'obstacle', 'a resource group, or no instrumentation', 0 FROM performance_schema.threads
+		WHERE THREAD_ID IN (%[1]s) AND (RESOURCE_GROUP <> 'USR_default' OR INSTRUMENTED <> 'YES') %[2]s
+	UNION ALL SELECT THREAD_ID, 'obstacle', 'a temporary table', 0 FROM performance_schema.threads WHERE THREAD_ID IN (%[1]s) AND PROCESSLIST_ID IN (
+		SELECT ID FROM information_schema.INNODB_SESSION_TEMP_TABLESPACES WHERE PURPOSE = 'USER' AND SPACE IN (SELECT SPACE FROM information_schema.INNODB_TEMP_TABLE_INFO))
+	UNION ALL SELECT THREAD_ID, 'obstacle', 'a temporary table', 0 FROM performance_schema.memory_summary_by_thread_by_event_name FORCE INDEX (PRIMARY)
+		WHERE THREAD_ID IN (%[1]s) AND CURRENT_COUNT_USED > 0 AND EVENT_NAME IN ` + formatList(tableInstruments))
 
 func formatList(names []string) string { return "('" + strings.Join(names, "', '") + "')" }
 
-// inspectThread runs the given queries.
-func (s *Session) inspectThread(queries ...string) (found inspection, err error) {
-	found.variables = map[string]string{}
-	schema := fmt.Sprintf("_utf8mb3 X'%x'", s.state.Context.Schema)
-	for _, query := range queries {
-		if err := scanRows(s.ctx, s.server.Inspector, fmt.Sprintf(query, s.threadID, s.connectionID, schema), func(kind, name, value string) {
-			switch size, _ := strconv.Atoi(value); {
-			case kind == "variable":
-				found.variables[name] = value
-			case kind == "user" && name == rowCountVariable:
-			case kind == "user":
-				found.userVariableNames, found.userVariableSize = append(found.userVariableNames, name), found.userVariableSize+size
-			case kind == "lock":
-				found.lockKind = name
-			default:
-				found.obstacle = name
-			}
-		}); err != nil {
-			return found, err
-		}
-	}
-	return found, nil
+func (s *Session) readThreadVariables() (map[string]string, error) {
+	found, err := s.inspectThread(variablesQuery)
+	return found.variables, err
 }
 
 // PredictCapture implements driver.CapturePredictor.
@@ -127,7 +136,7 @@ func (s *Session) PredictCapture() error {
 
 // awaitIdleThread returns once the session's thread has finished its last request, or after idleThreadTimeout.
 func (s *Session) awaitIdleThread() error {
-	const query = `SELECT 'obstacle', 'a request', 0 FROM performance_schema.threads WHERE THREAD_ID = %[1]d AND PROCESSLIST_COMMAND <> 'Sleep'`
+	const query = `SELECT THREAD_ID, 'obstacle', 'a request', 0 FROM performance_schema.threads WHERE THREAD_ID IN (%[1]s) AND PROCESSLIST_COMMAND <> 'Sleep'`
 	const idleThreadTimeout, pollInterval = time.Second, time.Millisecond
 	for deadline := time.Now().Add(idleThreadTimeout); ; time.Sleep(pollInterval) {
 		if found, err := s.inspectThread(query); err != nil || found.obstacle == "" || time.Now().After(deadline) {
@@ -138,12 +147,15 @@ func (s *Session) awaitIdleThread() error {
 
 // inspectSession returns a *gatewire.ImmovableError unless the session can move. It does not use the session's connection.
 func (s *Session) inspectSession() (found inspection, err error) {
-	found, err = s.inspectThread(variablesQuery, otherStateQuery)
+	found, err = s.inspectThread(otherStateQuery)
 	// The server sends the reply to a request before it releases that request's locks.
 	if err == nil && found.lockKind != "" {
 		if err = s.awaitIdleThread(); err == nil {
-			found, err = s.inspectThread(variablesQuery, otherStateQuery)
+			found, err = s.inspectThread(otherStateQuery)
 		}
+	}
+	if err == nil {
+		found.variables, err = s.readThreadVariables()
 	}
 	var reasons [3]string
 	if err == nil {

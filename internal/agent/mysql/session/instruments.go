@@ -15,8 +15,8 @@ var tableInstruments = []string{
 const (
 	blackholeInstrument  = "memory/blackhole/blackhole_share"
 	definitionInstrument = "memory/sql/dd::objects"
-	blackholeQuery       = `SELECT 'obstacle', 'a temporary table', 0 FROM performance_schema.memory_summary_by_thread_by_event_name
-		WHERE THREAD_ID = %[1]d AND CURRENT_COUNT_USED > 0 AND EVENT_NAME = '` + definitionInstrument + "'"
+	blackholeQuery       = `SELECT THREAD_ID, 'obstacle', 'a temporary table', 0 FROM performance_schema.memory_summary_by_thread_by_event_name FORCE INDEX (PRIMARY)
+		WHERE THREAD_ID IN (%[1]s) AND CURRENT_COUNT_USED > 0 AND EVENT_NAME = '` + definitionInstrument + "'"
 )
 
 // requiredInstruments are those of the Performance Schema that show locks, statements of PREPARE and temporary tables.
