@@ -15,6 +15,7 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 const listItems = "SELECT COALESCE(GROUP_CONCAT(id ORDER BY id), '') FROM shop.items"
@@ -220,6 +221,24 @@ func TestAServerThatHasLostItsGTIDsIsNotGivenTheLogAgain(t *testing.T) {
 	first.Reset()
 	_, defect := first.freeze()
 	require.ErrorIs(t, defect, errDiverged)
+}
+
+func TestTheGTIDsOfAPrimaryAreNeitherResetNorExtended(t *testing.T) {
+	first, _ := startPair(t)
+	client := first.connect(toolchain.MySQLSuperuser)
+	for _, text := range []string{"RESET BINARY LOGS AND GTIDS", "SET @@GLOBAL.GTID_PURGED=/*!80000 '+'*/ '" + newUUID() + ":1-7'"} {
+		_, err := client.ExecContext(first.getContext(), text)
+		require.ErrorContains(t, err, "the replicas must keep the same GTIDs", text)
+	}
+	first.runStatements(first.connectDirectly(), "RESET BINARY LOGS AND GTIDS")
+	require.ErrorContains(t, first.WatchCommits(first.getContext(), testTimeout), "binary log")
+}
+
+func TestKnownBugADirectClientMakesThePrimaryErrantByGTIDPurged(t *testing.T) {
+	first, _ := startPair(t)
+	first.runStatements(first.connectDirectly(), "SET GLOBAL gtid_purged = '+"+newUUID()+":1-7'")
+	_, defect := first.freeze()
+	knownbug.Expect(t, "H173", errors.Is(defect, engine.ErrNeedsOperator), "the former primary has errant GTIDs")
 }
 
 func TestANewKeyNumbersTheRowsAlikeOnEachReplica(t *testing.T) {

@@ -20,7 +20,7 @@ const ownKeyComment = " /* siteshift: the replicas need a key */"
 // repairKey takes any schema change.
 func (c *capture) repairKey(pool *sql.DB, query binlog.Query, tokens sqltext.Statement) {
 	table, isBuilt := statement.GetBuiltTable(tokens, query.Schema)
-	mayLackKey := statement.CreatesTableWithoutKey(tokens)
+	mayLackKey, isOrdered := statement.CreatesTableWithoutKey(tokens), true
 	if isBuilt && !tokens.HasPrefix("CREATE") && statement.MayRemoveKey(tokens, nil) {
 		previous, isAlter := statement.GetAlteredTable(tokens, query.Schema)
 		if !isAlter {
@@ -32,26 +32,43 @@ func (c *capture) repairKey(pool *sql.DB, query binlog.Query, tokens sqltext.Sta
 		columns, _ := readPairs(ctx, pool, "SELECT COLUMN_NAME, 1 FROM information_schema.KEY_COLUMN_USAGE WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? AND CONSTRAINT_NAME = 'PRIMARY'",
 			previous.Schema, previous.Object)
 		mayLackKey = statement.MayRemoveKey(tokens, slices.Collect(maps.Keys(columns)))
+		// A statement that removes a key copies the rows in the order of that key.
+		isOrdered = len(columns) > 0 || !c.hadNoKey(pool, previous)
 	}
 	if isBuilt && mayLackKey {
-		c.queueRepair(pool, query, table, addKey)
+		c.queueRepair(pool, query, table, func(ctx context.Context, scratch scratchSession, table statement.Name) error {
+			if isAdded, err := addKey(ctx, scratch, table); !isAdded || isOrdered {
+				return err
+			}
+			return rewriteRows(ctx, scratch, table)
+		})
 	}
 }
 
 // addKey leaves the primary key free for the application. A table can have only one AUTO_INCREMENT column, and a unique key of a
-// partitioned one needs the columns of the partitioning.
-func addKey(ctx context.Context, scratch scratchSession, table statement.Name) error {
-	var isNeeded, isPartitioned bool
-	err := scratch.QueryRowContext(ctx, `SELECT COALESCE(MAX(COLUMN_KEY = 'PRI' OR EXTRA LIKE '%auto_increment%') = 0, FALSE),
-		EXISTS (SELECT 1 FROM information_schema.TABLES WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? AND CREATE_OPTIONS LIKE '%partitioned%')
-		FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?`, table.Schema, table.Object, table.Schema, table.Object).Scan(&isNeeded, &isPartitioned)
+// partitioned one needs the columns of the partitioning. A standby uses a unique key only if none of its columns can be NULL.
+func addKey(ctx context.Context, scratch scratchSession, table statement.Name) (isAdded bool, err error) {
+	var isNeeded, hasNullableColumn bool
+	var partitionColumns string
+	err = scratch.QueryRowContext(ctx, `SELECT COALESCE(MAX(has_key) = 0, FALSE), COALESCE(MAX(is_partitioning AND is_nullable), FALSE),
+			COALESCE(GROUP_CONCAT(IF(is_partitioning, CONCAT(', ', name), NULL) ORDER BY name SEPARATOR ''), '')
+		FROM (SELECT `+quoteColumn("COLUMN_NAME")+` name, COLUMN_KEY = 'PRI' OR EXTRA LIKE '%auto_increment%' has_key, IS_NULLABLE = 'YES' is_nullable,
+			COALESCE(LOCATE(`+quoteColumn("COLUMN_NAME")+`, (SELECT CONCAT_WS(' ', PARTITION_EXPRESSION, SUBPARTITION_EXPRESSION) COLLATE utf8mb3_tolower_ci
+				FROM information_schema.PARTITIONS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? LIMIT 1)), 0) > 0 is_partitioning
+			FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?) found`,
+		table.Schema, table.Object, table.Schema, table.Object).Scan(&isNeeded, &hasNullableColumn, &partitionColumns)
 	if err != nil || !isNeeded {
-		return err
+		return false, err
 	}
-	kind := "UNIQUE"
-	if isPartitioned {
-		kind = "KEY"
+	addIndex := func(index string) error {
+		return scratch.runStatements(ctx, "SET innodb_strict_mode = 0",
+			"ALTER TABLE "+table.String()+" ALGORITHM = COPY, ADD my_row_id bigint unsigned NOT NULL AUTO_INCREMENT INVISIBLE, ADD "+index+ownKeyComment)
 	}
-	return scratch.runStatements(ctx, "SET innodb_strict_mode = 0",
-		"ALTER TABLE "+table.String()+" ADD my_row_id bigint unsigned NOT NULL AUTO_INCREMENT INVISIBLE, ADD "+kind+" (my_row_id)"+ownKeyComment)
+	if !hasNullableColumn {
+		err = addIndex("UNIQUE (my_row_id" + partitionColumns + ")")
+	}
+	if hasNullableColumn || partitionColumns != "" && isServerError(err) { // Those columns can be too long for an index.
+		err = addIndex("KEY (my_row_id)")
+	}
+	return err == nil, err
 }

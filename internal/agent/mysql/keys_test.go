@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"database/sql"
 	"fmt"
 	"testing"
 
@@ -37,6 +38,42 @@ func TestAStandbyUpdatesTheRightRowOfATableThatWasLeftWithoutAKey(t *testing.T) 
 	first.runStatements(reader, "COMMIT; CREATE TABLE copied SELECT * FROM keyless0; ALTER TABLE copied ADD PRIMARY KEY (id)")
 	first.runComparisons(second)
 	require.Zero(t, second.getCopyCount())
+}
+
+func TestEachReplicaNumbersTheRowsOfALargeTableAlike(t *testing.T) {
+	first, second := startPair(t)
+	gated, direct := first.connect("shop"), first.connectDirectly()
+	// The server divides a table of several pages among its threads.
+	first.runStatements(gated, `SET cte_max_recursion_depth = 10000; CREATE TABLE source (id int NOT NULL PRIMARY KEY, padding text)
+		WITH RECURSIVE ids (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 5000) SELECT id, REPEAT('a', 200) padding FROM ids`)
+	const filling = "CREATE TABLE %[1]s LIKE source; INSERT INTO %[1]s SELECT * FROM source; ALTER TABLE %[1]s "
+	for index, change := range []struct {
+		client *sql.Conn
+		format string
+	}{
+		{gated, "CREATE TABLE %s SELECT * FROM source"},
+		{gated, filling + "DROP PRIMARY KEY"},
+		{gated, filling + "ADD my_row_id serial"},
+		{gated, filling + "DROP PRIMARY KEY, ADD my_row_id int AUTO_INCREMENT PRIMARY KEY, ALGORITHM = INPLACE"},
+		{direct, filling + "ADD my_row_id serial"},
+	} {
+		table := fmt.Sprint("large", index)
+		first.runStatements(change.client, fmt.Sprintf(change.format, table)+"; DO (SELECT COUNT(*) FROM "+table+")")
+		first.requireEqualValue(second, "SELECT SUM(CRC32(CONCAT(id, ' ', my_row_id))) FROM shop."+table)
+	}
+	first.runComparisons(second)
+	require.Zero(t, second.getCopyCount())
+}
+
+func TestATableThatLosesItsAutoIncrementColumnOrHasPartitionsGetsAUniqueKey(t *testing.T) {
+	first, second := startPair(t)
+	first.createUnorderedTable("unordered")
+	first.runStatements(first.connectDirectly(), `ALTER TABLE unordered DROP old; DO (SELECT COUNT(*) FROM unordered);
+		CREATE TABLE visits (Day date NOT NULL, shop int NOT NULL, name text) PARTITION BY RANGE (YEAR(day)) SUBPARTITION BY KEY (shop) SUBPARTITIONS 2
+			(PARTITION every VALUES LESS THAN MAXVALUE); DO (SELECT COUNT(*) FROM visits)`)
+	require.Equal(t, "1a,2b", first.requireEqualValue(second, "SELECT GROUP_CONCAT(my_row_id, name ORDER BY name) FROM shop.unordered"))
+	require.Equal(t, "Day,shop,my_row_id", first.requireEqualValue(second,
+		"SELECT GROUP_CONCAT(COLUMN_NAME ORDER BY ORDINAL_POSITION) FROM information_schema.COLUMNS WHERE TABLE_NAME = 'visits' AND COLUMN_KEY = 'PRI'"))
 }
 
 func TestKnownBugAStandbyUpdatesTheWrongRowOfATableThatCannotGetAKey(t *testing.T) {

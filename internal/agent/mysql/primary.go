@@ -194,6 +194,8 @@ func (e *Engine) WatchCommits(ctx context.Context, timeout time.Duration) error 
 		}
 		if end, _ := c.measureBinlog(); progress != previous || end != previousEnd || progress.Flushed == progress.Published && c.hasCaptured(end) {
 			previous, previousEnd, advancedAt = progress, end, time.Now()
+		} else if end.offset == unknownOffset && time.Since(advancedAt) >= commitWatchInterval {
+			return errors.New("the file of the binary log has been removed, as by RESET BINARY LOGS AND GTIDS")
 		} else if time.Since(advancedAt) >= timeout {
 			return fmt.Errorf("commits have waited for the disk for %s", timeout)
 		}

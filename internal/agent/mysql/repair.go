@@ -163,18 +163,21 @@ func rewriteRows(ctx context.Context, scratch scratchSession, table statement.Na
 
 // repairNumbering follows a statement that has numbered rows. Without a key, each replica has them in its own order.
 func (c *capture) repairNumbering(pool *sql.DB, query binlog.Query, numbering statement.Numbering) {
-	if strings.HasSuffix(query.Text, ownKeyComment) { // The last statement has stored the rows in one order everywhere.
+	if strings.HasSuffix(query.Text, ownKeyComment) { // repairKey has decided on the rows.
 		return
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, annotationTimeout)
-	defer cancel()
-	// The dictionary still shows the old definition.
-	var hadNoKey bool
-	err := pool.QueryRowContext(ctx, "SELECT COALESCE(MAX(COLUMN_KEY = 'PRI') = 0, FALSE) FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?",
-		numbering.Table.Schema, numbering.Table.Object).Scan(&hadNoKey)
-	if err == nil && hadNoKey {
+	if !numbering.IsOrdered() || c.hadNoKey(pool, numbering.Table) {
 		c.queueRepair(pool, query, numbering.NewTable, rewriteRows)
 	}
+}
+
+// hadNoKey takes the table of a schema change that waits for its acknowledgement. The dictionary still shows its old definition.
+func (c *capture) hadNoKey(pool *sql.DB, table statement.Name) (hadNoKey bool) {
+	ctx, cancel := context.WithTimeout(c.ctx, annotationTimeout)
+	defer cancel()
+	err := pool.QueryRowContext(ctx, "SELECT COALESCE(MAX(COLUMN_KEY = 'PRI') = 0, FALSE) FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?",
+		table.Schema, table.Object).Scan(&hadNoKey)
+	return err == nil && hadNoKey
 }
 
 // undoCreation takes a statement that may have created a table with another engine. If InnoDB refuses that table, no standby can have

@@ -24,6 +24,7 @@ const (
 	tableLookupTimeout = 2 * time.Second
 	// A message of SIGNAL has at most 128 characters.
 	keylessRefusal = "replicas would number the rows of a table without a primary key differently; copy them into a new table with the key"
+	historyRefusal = "the replicas must keep the same GTIDs; use PURGE BINARY LOGS, and create dumps with --set-gtid-purged=OFF"
 )
 
 // rewriteRequest is session.Driver.RewriteRequest.
@@ -134,6 +135,9 @@ func (c *capture) findLoggingRefusal(tokens sqltext.Statement, schema string, mo
 	if name := statement.FindLoggingChange(tokens, mode); name != "" {
 		return session.GetRefusal(name)
 	}
+	if statement.ChangesGTIDHistory(tokens) {
+		return historyRefusal
+	}
 	for _, procedure := range statement.ListCalls(tokens, schema) {
 		if name := c.log.GetProperties()[procedurePrefix+procedure.String()]; name != "" {
 			return "the procedure, or one that it calls, changes " + name + ", so the replicas would differ; remove that statement"
@@ -165,11 +169,15 @@ func (c *capture) rewriteSchemaChange(tokens sqltext.Statement, schema string, i
 			edits = append(edits, numbering.SetCounter(found.counter))
 		}
 	}
+	if isNumbering {
+		edits = append(edits, numbering.RequireOrder()...)
+	}
 	if hasOtherEngine && isPermanent {
 		// The server treats an unknown engine as a disabled one: it refuses it, or substitutes InnoDB, as sql_mode says.
 		name := statement.QuoteName(strings.Trim(engine.Text, "`'\"") + " (disabled by siteshift; use InnoDB)")
 		edits = append(edits, statement.Edit{Offset: engine.Offset, Size: len(engine.Text), Text: name})
 	}
+	slices.SortStableFunc(edits, func(a, b statement.Edit) int { return a.Offset - b.Offset })
 	return edits, ""
 }
 

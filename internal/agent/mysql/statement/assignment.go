@@ -78,6 +78,16 @@ func SetsOtherEngine(tokens sqltext.Statement) bool {
 	return false
 }
 
+// ChangesGTIDHistory reports whether the statement removes GTIDs, or adds some without their transactions.
+func ChangesGTIDHistory(tokens sqltext.Statement) bool {
+	for found := range scanAssignments(tokens) {
+		if found.name == "gtid_purged" && found.isGlobal {
+			return true
+		}
+	}
+	return tokens.HasPrefix("RESET", "BINARY", "LOGS")
+}
+
 // FindLoggingChange returns sql_log_bin or binlog_format if the statement may give it a session value with which the standbys would differ.
 func FindLoggingChange(tokens sqltext.Statement, mode sqltext.Mode) (name string) {
 	for found := range scanAssignments(tokens) {

@@ -116,7 +116,7 @@ func FindCounterReset(tokens sqltext.Statement, defaultSchema string) (table Nam
 }
 
 // Numbering describes an ALTER TABLE that defines an AUTO_INCREMENT column. The server gives each row without a value the next
-// number of the table's counter, in the order of the old clustered index.
+// number of the table's counter. A copy of the table does so in the order of the old clustered index.
 type Numbering struct {
 	// NewTable differs from Table if the statement also renames it.
 	Table, NewTable Name
@@ -129,6 +129,24 @@ type Numbering struct {
 	AddsKey bool
 	// clauseOffset is that of the first clause.
 	clauseOffset int
+	// algorithm is the value of the last ALGORITHM clause, if there is one.
+	algorithm sqltext.Token
+}
+
+// IsOrdered is false if the server may rebuild the table in place. Several threads then draw the numbers, in no repeatable order.
+func (n Numbering) IsOrdered() bool {
+	return n.OldColumn != "" || strings.EqualFold(getValue(n.algorithm), "COPY")
+}
+
+// RequireOrder returns the edits after which IsOrdered is true. They follow that of SetCounter. The server refuses ALGORITHM = INSTANT.
+func (n Numbering) RequireOrder() []Edit {
+	switch {
+	case n.IsOrdered(), strings.EqualFold(getValue(n.algorithm), "INSTANT"):
+		return nil
+	case n.algorithm.Text == "":
+		return []Edit{{Offset: n.clauseOffset, Text: " ALGORITHM = COPY, "}}
+	}
+	return []Edit{{Offset: n.algorithm.Offset, Size: len(n.algorithm.Text), Text: " COPY "}}
 }
 
 // SetCounter returns the edit with which the statement numbers the rows from counter.
@@ -150,6 +168,8 @@ func FindNumbering(tokens sqltext.Statement, defaultSchema string) (numbering Nu
 			numbering.AddsKey = numbering.AddsKey || token.Is("KEY", "INDEX", "UNIQUE", "SERIAL")
 		}
 		switch {
+		case clause.Get(0).Is("ALGORITHM"):
+			numbering.algorithm = skipKeyword(clause[1:], "=").Get(0)
 		case clause.Get(0).Is("RENAME") && !clause.Get(1).Is("COLUMN", "INDEX", "KEY"):
 			numbering.NewTable, _ = readName(skipKeyword(clause[1:], "TO", "AS", "="), 0, defaultSchema)
 		case clause.Get(0).Is("ADD", "MODIFY", "CHANGE") && numbering.readColumns(clause):
