@@ -65,8 +65,10 @@ type controller struct {
 	lastLatency                        time.Duration
 	// starvedCount is the number of windows in a row in which the target has cost throughput, or was out of reach.
 	starvedCount int
-	probe        *probe
-	nextProbeAt  time.Time
+	// hasLostThroughput is set if the last window was starved, and far above the target.
+	hasLostThroughput bool
+	probe             *probe
+	nextProbeAt       time.Time
 }
 
 func newController(baseline time.Duration, limit float64, now time.Time) *controller {
@@ -100,7 +102,7 @@ func (c *controller) recordWindow(o observation) {
 	}
 	c.limit = adjustLimit(c.limit, o, c.target)
 	c.criticalLimit = adjustLimit(c.criticalLimit, o, criticalFactor*c.target)
-	c.lastLatency = o.latency
+	c.lastLatency, c.hasLostThroughput = o.latency, o.isStarved && o.latency > maxTargetGrowth*c.target
 	isStarved := o.isStarved || c.limit < c.initialLimit/2 || o.latency > maxTargetGrowth*c.target
 	// A backlog from before the limit says nothing about the target.
 	if c.starvedCount++; o.latency < c.target || o.concurrency > 2*c.criticalLimit || !isStarved {
@@ -138,7 +140,7 @@ func (c *controller) advance(now time.Time, mayProbe bool) {
 	// A slow service probes less often, and its last probe may still await answers.
 	latency := min(c.lastLatency, maxTargetGrowth*c.target)
 	isDue := c.nextProbeAt.Unix()/int64(probePeriod/time.Second)%(1<<bits.Len(uint(8*c.initialTarget/probePeriod))) == 0
-	if mayProbe && isDue && (c.probe == nil || now.Sub(c.probe.endsAt) > computeLongLatency(c.target)) {
+	if mayProbe && isDue && (c.probe == nil || now.Sub(c.probe.endsAt) > computeLongLatency(max(c.target, c.lastLatency))) {
 		c.probe = &probe{
 			limit: max(minLimit, c.limit/2), timedFrom: c.nextProbeAt.Add(latency / 2), endsAt: c.nextProbeAt.Add(latency + probeMargin),
 			mayRaiseTarget: c.starvedCount >= minStreakLength,
@@ -175,11 +177,22 @@ func (c *controller) applyProbe() {
 	}
 	slices.Sort(p.latencies)
 	latency := p.latencies[p.timedCount/4]
-	if target := computeTarget(latency); target < c.target || p.mayRaiseTarget {
-		c.target = min(target, maxTargetGrowth*c.target)
-	} else if p.exceededLatency > 0 && latency > scaleDuration(p.exceededLatency, maxQueueRatio) {
+	switch target := computeTarget(latency); {
+	case target > c.target && p.exceededLatency > c.target && latency > scaleDuration(p.exceededLatency, maxQueueRatio):
 		// The service is slower than the target without a queue, so the limit would stay below its capacity.
-		c.target = min(target, computeTarget(p.exceededLatency), maxTargetGrowth*c.target)
+		c.raiseTarget(min(target, computeTarget(p.exceededLatency)))
+	case target < c.target || p.mayRaiseTarget:
+		c.target = min(target, maxTargetGrowth*c.target)
 	}
 	c.probe = nil
+}
+
+// raiseTarget restores a lost throughput at once, since a small limit takes seconds for each window.
+func (c *controller) raiseTarget(target time.Duration) {
+	if !c.hasLostThroughput {
+		c.target = min(target, maxTargetGrowth*c.target)
+		return
+	}
+	growth := float64(target) / float64(c.target)
+	c.target, c.limit, c.criticalLimit, c.hasLostThroughput = target, growth*c.limit, growth*c.criticalLimit, false
 }

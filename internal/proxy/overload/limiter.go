@@ -191,7 +191,7 @@ func (l *Limiter) recordCall(t *Ticket, result Result, now time.Time) {
 	case t.class == classLong, t.isExempt && result == Abandoned:
 	case result == Abandoned && t.class != classIrregular && !wasReleased && latency > computeTarget(t.operation.baseline):
 		l.window.abandonedCount++
-		l.window.lastAbandonedAge = latency
+		l.window.lastAbandonedAge = now.Sub(t.arrivedAt)
 	case result == Abandoned:
 		l.window.leftCount++
 	default:
