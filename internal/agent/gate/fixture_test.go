@@ -58,7 +58,7 @@ type fixture struct {
 	gateListeners [2]*recordingListener
 	// replyCut blocks what the gates send while it is locked, and requestCut what they receive.
 	replyCut, requestCut sync.RWMutex
-	pathCut              atomic.Pointer[sync.RWMutex]
+	path                 atomic.Pointer[networkPath]
 	proxyListener        net.Listener
 	proxyStopped         chan struct{}
 	table                *routing.Table
@@ -84,7 +84,7 @@ func startLatencyTolerantFixture(t testing.TB, config gate.Config) *fixture {
 func startRelayFixture(t testing.TB, configs [2]gate.Config, relayConfig relay.Config) *fixture {
 	f := &fixture{TB: t, epoch: 1, proxyListener: listen(t), proxyStopped: make(chan struct{})}
 	f.setBarrier(nil)
-	f.pathCut.Store(new(sync.RWMutex))
+	f.path.Store(new(networkPath))
 	var barrierCount atomic.Int64
 	startBarrier := func(confirmsCommit bool, finish func(func(context.Context) error)) {
 		f.hasConfirmedCommit.CompareAndSwap(false, confirmsCommit)
@@ -111,7 +111,7 @@ func startRelayFixture(t testing.TB, configs [2]gate.Config, relayConfig relay.C
 		})
 		inv.Resources[0].Replicas = append(inv.Resources[0].Replicas, inventory.Replica{Agent: route.Agent})
 		servers.Go(func() {
-			gate.Serve(t.Context(), cuttableListener{f.gateListeners[index], t, &f.replyCut, &f.requestCut, &f.pathCut}, agentCredential, func(name string) *gate.Gate {
+			gate.Serve(t.Context(), cuttableListener{f.gateListeners[index], t, &f.replyCut, &f.requestCut, &f.path}, agentCredential, func(name string) *gate.Gate {
 				return map[string]*gate.Gate{resourceName: f.gates[index]}[name]
 			})
 		})

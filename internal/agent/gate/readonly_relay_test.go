@@ -23,7 +23,7 @@ import (
 func startReadOnlyFixture(t *testing.T) redisFixture {
 	base := startRedisFixture(t)
 	f := &fixture{TB: t, proxyListener: listen(t)}
-	f.pathCut.Store(new(sync.RWMutex))
+	f.path.Store(new(networkPath))
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	inv := &inventory.Inventory{SourceSite: "north", TargetSite: "ridge", Resources: []inventory.Resource{{Name: resourceName, Kind: domain.KindPostgres}}}
@@ -39,7 +39,7 @@ func startReadOnlyFixture(t *testing.T) redisFixture {
 		})
 		inv.Resources[0].Replicas = append(inv.Resources[0].Replicas, inventory.Replica{Agent: route.Agent})
 		servers.Go(func() {
-			gate.Serve(t.Context(), cuttableListener{listener, t, &f.replyCut, &f.requestCut, &f.pathCut}, agentCredential, func(string) *gate.Gate { return f.gates[index] })
+			gate.Serve(t.Context(), cuttableListener{listener, t, &f.replyCut, &f.requestCut, &f.path}, agentCredential, func(string) *gate.Gate { return f.gates[index] })
 		})
 	}
 	f.table = routing.NewTable(inv, "north")

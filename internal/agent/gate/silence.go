@@ -7,23 +7,35 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/transport/eventloop"
 )
 
 // silence describes one connection of a proxy, whose other connections may take another path.
 type silence struct {
-	// sweepCount is the number of sweeps since the last heartbeat that followed no input.
-	sweepCount   int
-	receiveCount uint64
+	// sweepCount is the number of sweeps without input since the last heartbeat or keepalive.
+	sweepCount                   int
+	receiveCount, keepaliveCount uint64
 }
 
-// addSweep does not count while input arrives on connection, since the heartbeat may be behind it. connection may be nil.
+func startSilence(multiplexer *eventloop.Multiplexer) silence {
+	return silence{receiveCount: multiplexer.GetReceiveCount(), keepaliveCount: multiplexer.GetKeepaliveCount()}
+}
+
+// addSweep allows for a heartbeat or an echo that waits behind the sessions' data on a slow path. connection may be nil.
 func (s silence) addSweep(connection *proxyConnection) silence {
-	if connection != nil {
-		if receiveCount := connection.multiplexer.GetReceiveCount(); receiveCount != s.receiveCount {
-			return silence{s.sweepCount, receiveCount}
-		}
+	if connection == nil || connection.multiplexer.GetReceiveCount() == s.receiveCount {
+		s.sweepCount++
+		return s
 	}
-	return silence{s.sweepCount + 1, s.receiveCount}
+	if connection.isStale() {
+		connection.multiplexer.SendKeepalive()
+	}
+	next := startSilence(connection.multiplexer)
+	// Other input does not show that the proxy hears the gate.
+	if next.keepaliveCount == s.keepaliveCount {
+		next.sweepCount = s.sweepCount
+	}
+	return next
 }
 
 // serveHeartbeats exchanges the heartbeats of shared until their stream ends.
@@ -46,7 +58,7 @@ func (g *Gate) serveHeartbeats(proxy net.Conn, shared *proxyConnection) {
 		shared.confirmedAt.Store(&sentAt)
 		g.mutex.Lock()
 		if _, hasSessions := g.silences[shared]; hasSessions {
-			g.silences[shared] = silence{receiveCount: shared.multiplexer.GetReceiveCount()}
+			g.silences[shared] = startSilence(shared.multiplexer)
 		}
 		g.mutex.Unlock()
 		reporter.reportSessions(g, shared)
@@ -62,7 +74,9 @@ func (g *Gate) sweepSessions() {
 	maxSilentSweepCount := int(g.config.SilenceTimeout / gatewire.HeartbeatInterval)
 	silences := map[*proxyConnection]silence{}
 	for s := range g.sessions {
-		silences[s.connection] = g.silences[s.connection].addSweep(s.connection)
+		if _, isSwept := silences[s.connection]; !isSwept {
+			silences[s.connection] = g.silences[s.connection].addSweep(s.connection)
+		}
 		// A session that makes progress is spared, since it may have recovered before the heartbeats.
 		consumedCount := s.consumedCount.Load()
 		isStalled := consumedCount == s.sweptCount

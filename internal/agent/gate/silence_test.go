@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
@@ -31,8 +32,36 @@ type cuttableListener struct {
 	net.Listener
 	t                    testing.TB
 	replyCut, requestCut *sync.RWMutex
-	// pathCut applies to both directions of the connections that are accepted while it is current.
-	pathCut *atomic.Pointer[sync.RWMutex]
+	// path applies to the connections that are accepted while it is current.
+	path *atomic.Pointer[networkPath]
+}
+
+// networkPath describes both directions.
+type networkPath struct {
+	cut sync.RWMutex
+	// byteDelay, unless 0, is the time that each byte takes behind a buffer without a limit.
+	byteDelay time.Duration
+}
+
+func (p *networkPath) forwardBytes(destination io.Writer, source io.Reader) {
+	destination = cuttableWriter{destination, &p.cut}
+	if p.byteDelay == 0 {
+		_, _ = io.Copy(destination, source)
+		return
+	}
+	chunks := make(chan []byte, 1<<12)
+	go func() {
+		defer close(chunks)
+		for size, err := 0, error(nil); err == nil; {
+			chunk := make([]byte, 16<<10)
+			size, err = source.Read(chunk)
+			chunks <- chunk[:size]
+		}
+	}()
+	for chunk := range chunks {
+		time.Sleep(time.Duration(len(chunk)) * p.byteDelay)
+		_, _ = destination.Write(chunk)
+	}
 }
 
 type cuttableWriter struct {
@@ -51,17 +80,17 @@ func (l cuttableListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	pathCut := l.pathCut.Load()
+	path := l.path.Load()
 	go func() {
 		defer gate.Close()
 		defer proxy.Close()
 		var directions sync.WaitGroup
 		defer directions.Wait()
 		directions.Go(func() {
-			_, _ = io.Copy(cuttableWriter{cuttableWriter{proxy, pathCut}, l.replyCut}, gate)
+			path.forwardBytes(cuttableWriter{proxy, l.replyCut}, gate)
 			gatewire.CloseWrite(proxy)
 		})
-		_, _ = io.Copy(cuttableWriter{cuttableWriter{gate, pathCut}, l.requestCut}, proxy)
+		path.forwardBytes(cuttableWriter{gate, l.requestCut}, proxy)
 		gatewire.CloseWrite(gate)
 	}()
 	return inner.Accept()
@@ -102,7 +131,7 @@ func TestSessionsOfAFailedPathEndAlthoughTheirProxyHasAnother(t *testing.T) {
 	admin := f.connectDirectly("CREATE TABLE counter AS SELECT 0 AS total")
 	idle := f.connect()
 	f.connect("BEGIN; UPDATE counter SET total = total + 10")
-	failedPath := f.pathCut.Swap(new(sync.RWMutex))
+	failedPath := &f.path.Swap(new(networkPath)).cut
 	failedPath.Lock()
 	restorePath := sync.OnceFunc(failedPath.Unlock)
 	defer restorePath()
@@ -118,6 +147,27 @@ func TestSessionsOfAFailedPathEndAlthoughTheirProxyHasAnother(t *testing.T) {
 	restorePath()
 	require.Eventually(t, func() bool { return f.getPrimary().CountSessions() == 0 }, testTimeout, time.Millisecond)
 	require.Equal(t, "1", f.queryText(f.connect(), "SELECT total::text FROM counter"))
+}
+
+func TestATransactionContinuesWhileHeartbeatsWaitBehindDataOnASlowPath(t *testing.T) {
+	t.Parallel()
+	const size = 2 << 20
+	server := testserver.StartPostgres(t)
+	for direction, run := range map[string]func(f postgresFixture, bulk *pgx.Conn) error{
+		"upload": func(f postgresFixture, bulk *pgx.Conn) error {
+			return f.execute(bulk, "SELECT length($1::text)", strings.Repeat("x", size))
+		},
+		"download": func(f postgresFixture, bulk *pgx.Conn) error { return f.execute(bulk, "SELECT repeat('x', $1)", size) },
+	} {
+		t.Run(direction, func(t *testing.T) {
+			t.Parallel()
+			f := startPostgresFixture(t, server)
+			f.path.Store(&networkPath{byteDelay: 3 * gatewire.SilenceTimeout / size})
+			open, bulk := f.connect("BEGIN"), f.connect()
+			require.NoError(t, run(f, bulk))
+			require.NoError(t, f.execute(open, "COMMIT"))
+		})
+	}
 }
 
 func TestLongTransactionsAndSlowReadersOfALiveProxyContinue(t *testing.T) {

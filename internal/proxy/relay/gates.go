@@ -165,8 +165,9 @@ func (g *gateClient) echoHeartbeats(shared *sharedConnection, retire func()) {
 	}
 	defer gate.Close()
 	err = gatewire.WriteHello(gate, gatewire.Hello{Purpose: gatewire.PurposeHeartbeat, Resource: r.Resource, RelayID: r.id}, nil)
-	isRetired, outage := false, outageTracker{}
+	isRetired := false
 	for heartbeat := []byte{0}; err == nil && r.ctx.Err() == nil && g.wasUsedWithin(unusedTimeout); _, err = gate.Write(heartbeat) {
+		outage := outageTracker{receiveCount: shared.multiplexer.GetReceiveCount()}
 		for err = os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded); {
 			if isRetired && shared.multiplexer.CountStreams() <= 1 {
 				return

@@ -19,7 +19,10 @@ type outageTracker struct {
 // recordTimeout reports whether the sessions of retired have to end. replacement is nil unless a newer connection to its gate works.
 func (o *outageTracker) recordTimeout(retired, replacement *eventloop.Multiplexer) (hasFailed bool) {
 	if receiveCount := retired.GetReceiveCount(); receiveCount != o.receiveCount {
+		// The heartbeat is behind that input, and the gate waits for its echo.
+		retired.SendKeepalive()
 		*o = outageTracker{receiveCount: receiveCount}
+		return false
 	}
 	if replacement == nil {
 		o.outageCount++

@@ -52,7 +52,8 @@ type Multiplexer struct {
 	localPeer atomic.Pointer[Multiplexer]
 	// sendBatchFunc saves an allocation for each batch.
 	sendBatchFunc func()
-	receiveCount  atomic.Uint64
+
+	receiveCount, keepaliveCount atomic.Uint64
 
 	// mutex is taken after that of a stream.
 	mutex   sync.Mutex
@@ -128,6 +129,8 @@ func (m *Multiplexer) receiveFrames(handlers *sync.WaitGroup, handle func(*Conn)
 			return nil
 		case kind == frameOpen:
 			err = m.acceptStream(id, handlers, handle)
+		case kind == frameCredit && size == 0:
+			m.keepaliveCount.Add(1)
 		default:
 			err = m.findStream(id).receiveFrame(kind, size, input[frameHeaderSize:end])
 		}
@@ -186,6 +189,12 @@ func (m *Multiplexer) CountStreams() int {
 
 // GetReceiveCount returns a number that grows whenever input arrives.
 func (m *Multiplexer) GetReceiveCount() uint64 { return m.receiveCount.Load() }
+
+// SendKeepalive tells the peer that its output arrives. It is an empty credit, which every version accepts.
+func (m *Multiplexer) SendKeepalive() { m.sendFrame(frameCredit, 0, 0, nil) }
+
+// GetKeepaliveCount returns the number of the peer's calls of SendKeepalive that have arrived.
+func (m *Multiplexer) GetKeepaliveCount() uint64 { return m.keepaliveCount.Load() }
 
 // Abort ends every stream, and discards the output that the peer has not received.
 func (m *Multiplexer) Abort() {
