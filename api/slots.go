@@ -38,6 +38,8 @@ type SlotOrder struct {
 	CatalogXmin uint64        `json:"catalog_xmin"`
 	Slots       []LogicalSlot `json:"slots"`
 	Files       []SlotFiles   `json:"files,omitempty"`
+	// LostNames are the slots that were not dropped, and for which the primary has only a placeholder.
+	LostNames []string `json:"lost_names,omitempty"`
 }
 
 // SlotReport describes a standby after a SlotOrder.

@@ -24,7 +24,16 @@ The promotion now repeats its request until one of them has answered, for up to 
 A second model tried to make that wait delay a promotion in a lab, and could not: an election has just heard a peer of the site, and any answer of it counts, also an error. With all three servers killed during a link cut, the next write took 5.1 s.
 Two failovers from a paused agent, each just after a rewind, took 3.3 and 3.5 s, and one winner took the slot from its peer. A handoff beside a paused agent of the target moved. The slot survived each.
 
-**Left.** The slot is still lost if the first replica that answers lacks it too, and no other offers it within 2 s (`TestASlotThatOnlyTheSlowestReplicaHas`), or if its WAL takes over 15 s to fetch.
-Waiting longer would stop a site that could serve. Keeping the other copies, and moving the primary to one of them later, would avoid both, and was not tried.
+**WAL that takes over 15 s to fetch** no longer loses the slot. The replica installs it anyway, and its rounds as the primary fetch the rest from the replicas that report a copy, newest first.
+Until then PostgreSQL answers the consumer that a segment has been removed, and does not advance the slot (`TestASlotWhoseWALComesAfterThePromotionDeliversEveryChange`).
+
+**A slot that nobody offers** no longer lets a consumer skip changes, as the one that found this bug did by creating it anew. Before its first client, the new primary creates a physical slot of that name,
+which can be neither decoded nor created again. Its origin stays, so each later primary does the same until an operator drops it (`TestAConsumerCannotCreateASlotThatAPromotionHasLost`,
+`TestAStandbyKeepsNeitherAPlaceholderNorACopyOfALostSlotAndStillMissesIt`). That costs a second query in each promotion with `wal_level=logical`, and the wait for offers while a placeholder exists.
+A successor of 8fd8432b has no placeholder. Neither has a slot that is under a second old, since no round has recorded it.
+
+**Left: such a slot is lost,** and its consumer needs a new snapshot (`TestASlotThatOnlyTheSlowestReplicaHas`). No wait can close that. A replica that has the only copy and is silent may be slow or destroyed,
+and the winner gets the same messages in both cases. In the second it must promote, so it does in the first. By reading, taking the copy back later fails too: a replica that has just been rewound also lacks the horizon slot and the slot's
+`catalog_xmin`, so its vacuum can remove catalog rows that the copy needs, and PostgreSQL 15 then decodes wrongly without an error. Only the trigger can be made rarer, by copying the slots during a rewind; that was not tried.
 
 While the origins are locked, a drop reaches the standbys only as an order ([W26](W26-dropped-slot-returns.md)). A standby remembers such drops, and does not take those slots back from one that has missed the order.

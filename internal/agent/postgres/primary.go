@@ -34,6 +34,7 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 		if err := e.Slots.DropUnrecordedSlots(ctx); err != nil {
 			slog.Warn("a dropped logical slot may exist again", "resource", e.Resource.Name, "error", err)
 		}
+		e.blockLostSlots(ctx)
 	}
 	if err != nil {
 		return err

@@ -17,7 +17,7 @@ import (
 const (
 	// missingSlotQueryTimeout applies to a standby that is starting, or that holds a lock on a catalog.
 	missingSlotQueryTimeout = 500 * time.Millisecond
-	// slotInstallationTimeout limits the download of the WAL that the slots of a lagging consumer need.
+	// slotInstallationTimeout limits how long a promotion waits for the WAL that the slots of a lagging consumer need.
 	slotInstallationTimeout = 15 * time.Second
 )
 
@@ -42,6 +42,16 @@ func (e *Engine) recoverSlots(ctx context.Context) {
 	}
 	if err != nil && ctx.Err() == nil {
 		slog.Warn("the promoted replica may lack a logical replication slot", "resource", e.Resource.Name, "error", err)
+	}
+}
+
+// blockLostSlots follows a promotion.
+func (e *Engine) blockLostSlots(ctx context.Context) {
+	if control, err := pgdata.ReadControlFile(e.DataDirectory); err == nil && !control.IsLogical() {
+		return
+	}
+	if err := e.Slots.CreatePlaceholders(ctx); err != nil {
+		slog.Warn("a consumer may create a lost logical replication slot anew, and skip changes", "resource", e.Resource.Name, "error", err)
 	}
 }
 

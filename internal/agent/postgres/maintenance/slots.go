@@ -128,6 +128,13 @@ func (s slotStandbys) SaveLog(ctx context.Context) (domain.Position, error) {
 	return s.Server.WriteMarker(ctx)
 }
 
+func (s slotStandbys) DownloadSegment(ctx context.Context, agents []string, name string, size domain.LSN) ([]byte, error) {
+	if len(agents) == 0 {
+		return nil, errors.New("no replica that answers has the slot")
+	}
+	return s.downloadSegment(ctx, agents, name, size)
+}
+
 func (s Service) applySlotOrder(ctx context.Context, order *api.SlotOrder) (*api.SlotReport, error) {
 	m, err := s.FindMaintainer(ctx, order.Resource)
 	if err != nil {

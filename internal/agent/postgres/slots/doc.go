@@ -15,7 +15,8 @@
 //  4. The WAL from its restart position exists. That is checked before the installation, and by the first advance.
 //
 // A replica that lacks a copy at its promotion first takes another replica's, if its own log contains that copy's position.
-// If no replica offers one in time, it has no slot of that name, so the consumer gets an error.
+// The WAL that it cannot fetch in time follows after the promotion. If no replica offers a copy in time, a placeholder takes the name.
+// In both cases the consumer gets an error, and skips nothing.
 //
 // # Limits
 //

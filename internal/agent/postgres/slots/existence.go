@@ -20,7 +20,8 @@ import (
 const (
 	originPrefix = "siteshift slot "
 	// inheritedIncarnation is given to a slot whose marker release cc449ca has left empty.
-	inheritedIncarnation = "inherited"
+	inheritedIncarnation  = "inherited"
+	promotionQueryTimeout = 5 * time.Second
 	// DROP SUBSCRIPTION can hold the lock on the origins while it waits for the reply to its drop of a slot in the same server.
 	beginQuery = "BEGIN; SET LOCAL lock_timeout = 200; SET LOCAL synchronous_commit = local"
 )
@@ -40,8 +41,7 @@ func (s *Server) ReadIncarnations() (map[string]string, error) { return s.readMa
 // DropUnrecordedSlots must run between a promotion and the first client. It drops the copies whose originals were dropped.
 func (s *Server) DropUnrecordedSlots(ctx context.Context) error {
 	const query = "SELECT pg_drop_replication_slot($1) WHERE $2 NOT IN (" + liveOriginsQuery + ")"
-	const timeout = 5 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, promotionQueryTimeout)
 	defer cancel()
 	incarnations, err := s.readMarkers()
 	for name, incarnation := range incarnations {

@@ -181,6 +181,11 @@ func (s *Server) writeFiles(files api.SlotFiles) error {
 	if missing, err := s.listMissingSegments(files); err != nil || len(missing) > 0 {
 		return errors.Join(fmt.Errorf("slot %s still lacks %d WAL segments", files.Name, len(missing)), err)
 	}
+	return s.installFiles(files)
+}
+
+// installFiles is writeFiles for a slot that may lack WAL.
+func (s *Server) installFiles(files api.SlotFiles) error {
 	if err := errors.Join(s.installFetchedSegments(), s.writeMappings(files.Mappings)); err != nil {
 		return err
 	}

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
@@ -65,7 +67,7 @@ func (s *Server) checkWAL(ctx context.Context, slot api.SlotFiles, host Host) er
 	return errors.New("this replica is fetching the WAL from its restart_lsn on")
 }
 
-// fetchSegments ends after maxBatchSize segments, and so soon after the orders do.
+// fetchSegments ends after maxBatchSize segments, and so soon after the orders do. It begins with the newest, so that pg_wal never has a gap.
 func (s *Server) fetchSegments(ctx context.Context, names []string, host Host) error {
 	const maxBatchSize = 16
 	log, err := s.OpenLog()
@@ -75,7 +77,7 @@ func (s *Server) fetchSegments(ctx context.Context, names []string, host Host) e
 	if err := os.Mkdir(s.getFetchedPath(""), 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	for _, name := range names[:min(len(names), maxBatchSize)] {
+	for _, name := range slices.Backward(names[max(len(names)-maxBatchSize, 0):]) {
 		if err := durable.CheckFreeSpace(s.getFetchedPath("")); err != nil {
 			return err
 		}
@@ -90,18 +92,60 @@ func (s *Server) fetchSegments(ctx context.Context, names []string, host Host) e
 	return nil
 }
 
-// installFetchedSegments needs a stopped server. It marks them as archived, as the WAL receiver does.
+// installFetchedSegments needs a stopped server, or one that has loaded the slot. It marks them as archived, as the WAL receiver does.
 func (s *Server) installFetchedSegments() error {
 	log, err := s.OpenLog()
 	if err != nil || !files.IsPresent(s.getFetchedPath("")) {
 		return err
 	}
 	entries, err := os.ReadDir(s.getFetchedPath(""))
-	for _, entry := range entries {
+	for _, entry := range slices.Backward(entries) {
 		if segment, isSegment := pgdata.ParseSegmentName(entry.Name(), log.SegmentSize); isSegment {
 			err = errors.Join(err, os.WriteFile(filepath.Join(log.Directory, "archive_status", entry.Name()+".done"), nil, 0o600),
 				os.Rename(s.getFetchedPath(entry.Name()), log.GetPath(segment)))
 		}
 	}
 	return errors.Join(err, durable.SyncDirectory(log.Directory))
+}
+
+// fetchMissingWAL gives a primary one batch of the WAL that InstallOffer has not waited for. It fails while a slot lacks any.
+func (r *Replicator) fetchMissingWAL(ctx context.Context, originals []localSlot) error {
+	const batchTimeout = time.Minute
+	if r.hasAllWAL {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	s := r.Server
+	s.fetching.Lock()
+	defer s.fetching.Unlock()
+	for _, slot := range originals {
+		state, _, err := s.readState(slot.Name)
+		if err != nil {
+			return err
+		}
+		names, err := s.listMissingSegments(api.SlotFiles{State: state})
+		if err != nil {
+			return err
+		} else if len(names) == 0 {
+			continue
+		}
+		err = s.fetchSegments(ctx, names, Host{DownloadSegment: func(ctx context.Context, name string, size domain.LSN) ([]byte, error) {
+			return r.Standbys.DownloadSegment(ctx, r.listSlotHolders(slot.Name), name, size)
+		}})
+		return errors.Join(fmt.Errorf("slot %s: the primary is fetching the WAL from its restart_lsn on", slot.Name), err, s.installFetchedSegments())
+	}
+	err := s.installFetchedSegments()
+	r.hasAllWAL = err == nil
+	return err
+}
+
+// listSlotHolders returns the agents that have reported a slot called name.
+func (r *Replicator) listSlotHolders(name string) (agents []string) {
+	for agent, report := range r.reports {
+		if report != nil && slices.Contains(report.Names, name) {
+			agents = append(agents, agent)
+		}
+	}
+	return agents
 }

@@ -22,6 +22,8 @@ type Standbys interface {
 	GetSavedPosition() domain.Position
 	// SaveLog returns the end of the primary's log once that is on a majority.
 	SaveLog(ctx context.Context) (domain.Position, error)
+	// DownloadSegment returns the WAL segment name of the first of agents that has it.
+	DownloadSegment(ctx context.Context, agents []string, name string, size domain.LSN) ([]byte, error)
 }
 
 // Replicator replicates the slots of a primary for one epoch.
@@ -33,6 +35,8 @@ type Replicator struct {
 	reports map[string]*api.SlotReport
 	// isIdle is set while no replica has a copy or a horizon slot.
 	isIdle bool
+	// hasAllWAL is set once no slot has lacked a segment.
+	hasAllWAL bool
 }
 
 // IsDecodingEnabled reports whether the server can have logical slots. That changes only at a restart.
@@ -61,6 +65,9 @@ func (r *Replicator) RunRound(ctx context.Context) error {
 	if err := errors.Join(err, markerErr); err != nil {
 		return err
 	}
+	if order.LostNames, err = r.Server.listPlaceholders(ctx, incarnations, originals); err != nil {
+		return err
+	}
 	for _, slot := range originals {
 		if incarnation, isReplicated := incarnations[slot.Name]; isReplicated {
 			slot.Incarnation = incarnation
@@ -71,7 +78,7 @@ func (r *Replicator) RunRound(ctx context.Context) error {
 	r.Server.lastOrder.Store(&order)
 	catalogXmins, isComplete := r.listReportedXmins()
 	r.isIdle = order.CatalogXmin == 0 && isComplete && len(catalogXmins) == 0 && recordErr == nil
-	return errors.Join(recordErr, r.sendMissingCopies(ctx, order), r.joinFailures())
+	return errors.Join(recordErr, r.fetchMissingWAL(ctx, originals), r.sendMissingCopies(ctx, order), r.joinFailures())
 }
 
 func (r *Replicator) listReportedXmins() (catalogXmins []uint64, isComplete bool) {

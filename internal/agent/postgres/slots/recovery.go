@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -22,16 +23,21 @@ import (
 // ListMissingNames returns the slots that the catalog of this standby records, and of which it has no copy
 // although no order has dropped it.
 func (s *Server) ListMissingNames(ctx context.Context) ([]string, error) {
+	incarnations, err := s.readMissingIncarnations(ctx)
+	return slices.Sorted(maps.Keys(incarnations)), err
+}
+
+func (s *Server) readMissingIncarnations(ctx context.Context) (map[string]string, error) {
 	rows, _ := s.Pool.Query(ctx, "SELECT substr(roname, length($1) + 1) FROM ("+liveOriginsQuery+") AS origins WHERE starts_with(roname, $1)", originPrefix)
 	origins, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	var names []string
+	incarnations := map[string]string{}
 	for _, origin := range origins {
 		_, isDropped := s.droppedOrigins.Load(originPrefix + origin)
-		if name, _, _ := strings.Cut(origin, " "); !isDropped && !files.IsPresent(s.getSlotPath(name)) {
-			names = append(names, name)
+		if name, incarnation, _ := strings.Cut(origin, " "); !isDropped && !files.IsPresent(s.getSlotPath(name)) {
+			incarnations[name] = incarnation
 		}
 	}
-	return names, err
+	return incarnations, err
 }
 
 // ReadOffers returns the replicated slots that are not in excludedNames. It needs no running server.
@@ -46,7 +52,7 @@ func (s *Server) ReadOffers(excludedNames []string) (offers []api.SlotOffer, err
 		if slices.Contains(excludedNames, name) || incarnations[name] == "" || !namePattern.MatchString(name) {
 			continue
 		}
-		if _, restartLSN, err := s.readState(name); err == nil && restartLSN == 0 { // The server has invalidated it.
+		if _, restartLSN, err := s.readState(name); err == nil && restartLSN == 0 { // It is a placeholder, or the server has invalidated it.
 			continue
 		}
 		slot, readErr := s.readFiles(name)
@@ -67,7 +73,8 @@ func IsOfferInLog(offer api.SlotOffer, logEnd domain.Position, ancestors pgdata.
 	return offer.Confirmed.LSN <= logEnd.LSN && ancestors.FindPosition(logEnd.Timeline, offer.Confirmed.LSN) == offer.Confirmed
 }
 
-// InstallOffer needs a stopped server that has at most maxSlotCount slots. It downloads the WAL that the slot needs.
+// InstallOffer needs a stopped server that has at most maxSlotCount slots. It downloads the WAL that the slot needs until
+// that fails or ctx ends, and leaves the rest to the primary's rounds. Until then the consumer gets an error.
 func (s *Server) InstallOffer(ctx context.Context, offer api.SlotOffer, maxSlotCount int, host Host) error {
 	names, err := s.ListNames()
 	switch {
@@ -86,10 +93,11 @@ func (s *Server) InstallOffer(ctx context.Context, offer api.SlotOffer, maxSlotC
 			return err
 		}
 		if len(segments) == 0 {
-			return s.writeFiles(offer.Files)
+			return s.installFiles(offer.Files)
 		}
 		if err := s.fetchSegments(ctx, segments, host); err != nil {
-			return err
+			slog.Warn("a logical replication slot gets the rest of its WAL after the promotion", "slot", offer.Files.Name, "error", err)
+			return s.installFiles(offer.Files)
 		}
 	}
 }

@@ -121,6 +121,11 @@ func (c *cluster) GetSavedPosition() domain.Position {
 
 func (c *cluster) SaveLog(context.Context) (domain.Position, error) { return c.GetSavedPosition(), nil }
 
+func (c *cluster) DownloadSegment(_ context.Context, agents []string, name string, _ domain.LSN) ([]byte, error) {
+	require.Equal(c.t, []string{"standby"}, agents)
+	return os.ReadFile(filepath.Join(c.standby.DataDirectory, "pg_wal", name))
+}
+
 func (c *cluster) waitForReplay() domain.Position {
 	saved := c.GetSavedPosition()
 	require.Eventually(c.t, func() bool { return c.standby.readPosition("pg_last_wal_replay_lsn").LSN >= saved.LSN }, testTimeout, pollInterval)
@@ -152,7 +157,7 @@ func (c *cluster) installCopy(furtherNames ...string) {
 func (c *cluster) promoteStandby() {
 	c.waitForReplay()
 	c.standby.runSQL("SELECT pg_promote()::text")
-	require.NoError(c.t, c.standby.DropUnrecordedSlots(c.t.Context()))
+	require.NoError(c.t, errors.Join(c.standby.DropUnrecordedSlots(c.t.Context()), c.standby.CreatePlaceholders(c.t.Context())))
 }
 
 // advanceOriginal moves the restart position and the catalog_xmin of the primary's slot as far as the open transactions allow.

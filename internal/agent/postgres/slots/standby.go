@@ -64,6 +64,9 @@ func (s *Server) ApplyOrder(ctx context.Context, order *api.SlotOrder, replayed 
 	if err != nil {
 		return nil, err
 	}
+	if err := s.dropPlaceholders(ctx, existing); err != nil {
+		return nil, err
+	}
 	report := &api.SlotReport{Failures: map[string]string{}}
 	for _, slot := range existing {
 		if err := s.updateCopy(ctx, slot, order, replayed.LSN); err != nil {
@@ -107,7 +110,7 @@ func (s *Server) updateCopy(ctx context.Context, slot localSlot, order *api.Slot
 		if failure, isFromServer := errors.AsType[*pgconn.PgError](err); !isFromServer || failure.Code != codeUndefinedFile {
 			return err
 		}
-	case index < 0:
+	case index < 0 && !slices.Contains(order.LostNames, slot.Name):
 		s.droppedOrigins.Store(formatOriginName(slot.Name, incarnation), nil)
 	}
 	_, err = s.Pool.Exec(ctx, "SELECT pg_drop_replication_slot($1) WHERE pg_is_in_recovery()", slot.Name)
