@@ -18,10 +18,11 @@ func (r *replica) connectRelays(server *postgres.Engine, startBarrier barrierSta
 	awaitWorkerBarrier := r.newBlockingBarrier(server, startBarrier)
 	server.Subscriptions.AwaitBarrier = func(ctx context.Context) error { return awaitWorkerBarrier(ctx, false) }
 	server.Direct.Hooks = direct.Hooks{
-		CopyRequests: (&session.Driver{HasSharedHost: r.hasSharedHost}).CopyRequests,
-		CopyFeedback: (&session.Driver{CheckStreamStart: server.CheckStreamStart}).CopyFeedback,
-		AwaitBarrier: r.newBlockingBarrier(server, server.Subscriptions.AddChangeWait(startBarrier)),
-		IsDetached:   r.forwarding.isOpen.Load, IsUserRefused: r.supervisor.directClients.IsUserRefused, CheckPassword: session.CheckPassword,
+		CopyRequests:  (&session.Driver{HasSharedHost: r.hasSharedHost}).CopyRequests,
+		CopyFeedback:  (&session.Driver{CheckStreamStart: server.CheckStreamStart}).CopyFeedback,
+		PrepareBackup: server.PrepareBackup,
+		AwaitBarrier:  r.newBlockingBarrier(server, server.Subscriptions.AddChangeWait(startBarrier)),
+		IsDetached:    r.forwarding.isOpen.Load, IsUserRefused: r.supervisor.directClients.IsUserRefused, CheckPassword: session.CheckPassword,
 		// After a takeover, `site open` shows the lost writes on purpose.
 		MayShowUnsavedWrites: func() bool {
 			return server.MayShowUnsavedWrites() && !r.supervisor.getTunnelPolicy().Takeovers.IsDeposed()

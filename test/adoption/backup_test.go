@@ -73,6 +73,14 @@ func testAnIncrementalBackupOfACopyWithNewChecksums(e *estate) {
 		done`)
 	e.runCommand(0, "resource handoff", "--to", "ridge")
 	e.runScriptOn(e.waitUntilHealthy(), "pg_basebackup -h $PWD -p $PORT -c fast -N -D incremental -i full/backup_manifest")
+	// The former primary has no checksums, and its backup is later than the promotion.
+	e.runScriptOn(e.waitUntilHealthy(), `until [[ -e former/backup_manifest ]] && pg_controldata former | grep -q "checkpoint's TimeLineID: *$(
+			psql -h $PWD -p $PORT -Atqc CHECKPOINT -c 'SELECT timeline_id FROM pg_control_checkpoint()')$"; do
+			rm -rf former; sleep 0.5; psql -h $PWD -p $PORT -qc CHECKPOINT; psql -h $PWD -p $PORT0 -qc CHECKPOINT
+			pg_basebackup -h $PWD -p $PORT0 -c fast -N -D former || true
+		done
+		pg_basebackup -h $PWD -p $PORT -c fast -N -D whole -i former/backup_manifest; test -e whole/base/4/1259
+		pg_basebackup -h $PWD -p $PORT -c fast -N -D partial -i whole/backup_manifest; test -e partial/base/4/INCREMENTAL.1259`)
 	output := e.runScript(`pg_combinebackup -N -o restored full incremental; : > restored/postgresql.auto.conf
 		if pg_ctl -s -D restored -l restored.log -o "-h '' -k $PWD -p 1234" start; then
 			psql -h $PWD -p 1234 -Atc 'SELECT count(*) FROM entries' || true; pg_ctl -s -D restored stop -m immediate

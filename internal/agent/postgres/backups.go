@@ -2,52 +2,41 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"log/slog"
-	"time"
 
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
-	"siteshift.example/siteshift/internal/domain"
-	"siteshift.example/siteshift/internal/platform/clock"
 )
 
-const (
-	backupScanInterval = 500 * time.Millisecond
-	// idleBackupScanInterval applies while summarize_wal is off, so that the standby serves no incremental backup.
-	idleBackupScanInterval = 10 * time.Second
-)
-
-// watchBackups keeps an incremental backup of a standby that has gained data checksums from building on a backup of its primary,
-// whose pages may have none. It ends only with ctx.
-func (e *Engine) watchBackups(ctx context.Context) error {
-	log, err := e.OpenLog()
-	if err != nil || !log.HasSummaryDirectory() || !e.Management.Get().DescendsFromDataWithoutChecksums() || e.LacksChecksums() {
-		e.backupScanEnd = domain.Position{}
-		<-ctx.Done()
-		return ctx.Err()
+// PrepareBackup implements direct.Hooks. No WAL shows that a replica has gained data checksums, so an incremental backup of it
+// holds every file whole unless the earlier backup has them too.
+func (e *Engine) PrepareBackup(ctx context.Context, hasUnmarkedBase bool) (err error) {
+	defer func() {
+		if err != nil {
+			slog.Warn("ending a backup that might not restore", "resource", e.Resource.Name, "error", err)
+		}
+	}()
+	log, logErr := e.OpenLog()
+	control, err := pgdata.ReadControlFile(e.DataDirectory)
+	if err := errors.Join(logErr, err); err != nil || !log.HasSummaryDirectory() {
+		return err
 	}
-	for interval := backupScanInterval; clock.Sleep(ctx, clock.UntilTick(interval)) == nil; {
-		var isSummarizing bool
-		if e.Pool.QueryRow(ctx, "SELECT current_setting('summarize_wal')::bool").Scan(&isSummarizing) != nil {
-			continue
-		}
-		if interval = backupScanInterval; !isSummarizing {
-			// A summarizer that starts later would resume at the end of the last summary, whose WAL may be gone.
-			interval, e.backupScanEnd = idleBackupScanInterval, domain.Position{}
-			continue
-		}
-		progress, _, err := e.readProgressWithHistory(ctx)
-		if err != nil || !progress.IsStandby {
-			continue
-		}
-		err = e.withLog(func(log pgdata.Log) error {
-			return log.SummarizeBackups(ctx, e.DataDirectory, e.backupScanEnd, progress.Position)
-		})
-		if err == nil {
-			e.backupScanEnd = progress.Position
-		} else if ctx.Err() == nil {
-			slog.Warn("an incremental backup of this standby may not restore", "resource", e.Resource.Name, "error", err)
-			interval = idleBackupScanInterval
-		}
+	hasGainedChecksums := control.HasChecksums() && e.Management.Get().DescendsFromDataWithoutChecksums()
+	if err := pgdata.SetChecksumMarker(e.DataDirectory, hasGainedChecksums); err != nil || !hasGainedChecksums || !hasUnmarkedBase {
+		return err
 	}
-	return ctx.Err()
+	// Without a summarizer the server refuses the backup. One that starts later would resume at the end of this summary, whose WAL may be gone.
+	var isSummarizing bool
+	if err := e.Pool.QueryRow(ctx, "SELECT current_setting('summarize_wal')::bool").Scan(&isSummarizing); err != nil || !isSummarizing {
+		return err
+	}
+	progress, _, err := e.readProgressWithHistory(ctx)
+	if err == nil && !progress.IsStandby {
+		// A summary must end where a record begins.
+		progress.Position, err = e.WriteMarker(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return log.WriteRewriteSummary(e.DataDirectory, progress.Position)
 }

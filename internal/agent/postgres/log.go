@@ -40,7 +40,6 @@ func (e *Engine) measureLog() (domain.Position, error) {
 // forgetLog drops what this incarnation has seen of the log.
 func (e *Engine) forgetLog() {
 	e.highestPosition, e.pendingRewind = domain.Position{}, nil
-	e.backupScanEnd = domain.Position{}
 	e.isLogMatched.Store(false)
 	e.isForked.Store(false)
 	e.streams.SwapFlushedPosition(domain.Position{})

@@ -98,8 +98,6 @@ type Engine struct {
 	// outdatedPID is a server that has paused its replay for a raised limit, and would exit at a promotion.
 	outdatedPID int
 	conversion  checksumConversion
-	// backupScanEnd belongs to watchBackups.
-	backupScanEnd domain.Position
 	// databases is the last result of listDatabases that a restartpoint covers.
 	databases string
 	// lastReplayedLSN is where the replay stood at the end of the last stream.

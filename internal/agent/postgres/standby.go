@@ -88,7 +88,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 			return e.streamWAL(ctx, upstream, connection, isAwaited, reportStreaming)
 		}, e.KillServer)
 	}, func(ctx context.Context) error { return e.watchLimits(ctx, upstream) }, func(ctx context.Context) error { return e.watchChecksums(ctx, upstream) },
-		func(ctx context.Context) error { return e.watchTablespaces(ctx, false) }, e.watchRelationFiles, e.watchDatabases, e.watchBackups)
+		func(ctx context.Context) error { return e.watchTablespaces(ctx, false) }, e.watchRelationFiles, e.watchDatabases)
 	if errors.Is(err, serverconfig.ErrLimitRaised) || errors.Is(err, replication.ErrAbandonedRecord) || errors.Is(err, errNeedsRestart) {
 		e.KillServer()
 	}

@@ -105,7 +105,7 @@ func (a *Adopter) Release(ctx context.Context, order engine.ReleaseOrder) (strin
 	} else {
 		err = a.WriteStandbySignal()
 	}
-	err = errors.Join(err, a.Slots.RemoveManagedSlots(ctx, order.IsPrimary, isAttached && keepsRunning))
+	err = errors.Join(err, pgdata.SetChecksumMarker(a.DataDirectory, false), a.Slots.RemoveManagedSlots(ctx, order.IsPrimary, isAttached && keepsRunning))
 	if err != nil || !keepsRunning {
 		return outcome, errors.Join(err, a.restoreFiles(ctx, overrides))
 	}

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -193,12 +194,15 @@ func (c *connection) relayBytes(ctx context.Context, server net.Conn) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	loggedIn := make(chan struct{})
 	go func() {
 		var requests io.Reader = c.client
-		if c.isReplication && c.database != hba.PhysicalReplication && c.CopyFeedback != nil {
+		if filter := c.selectRequestFilter(loggedIn); filter != nil {
 			reader, writer := io.Pipe()
 			defer reader.Close()
-			go func() { _ = writer.CloseWithError(c.CopyFeedback(ctx, writer, c.client)) }()
+			go func() { _ = writer.CloseWithError(filter(ctx, writer, c.client)) }()
 			requests = reader
 		}
 		if c.CopyRequests == nil {
@@ -208,8 +212,28 @@ func (c *connection) relayBytes(ctx context.Context, server net.Conn) error {
 		}
 		_ = server.(interface{ CloseWrite() error }).CloseWrite()
 	}()
-	replies := &replyObserver{source: server, observe: c.NewReplyObserver()}
+	replies := &replyObserver{source: server, observe: c.NewReplyObserver(), onReady: sync.OnceFunc(func() { close(loggedIn) })}
 	return engine.CopyAfterBarrier(ctx, c.client, io.MultiReader(bytes.NewReader(greeting), replies), c.awaitRelease)
+}
+
+// selectRequestFilter returns what precedes CopyRequests, or nil. loggedIn is closed at the first ReadyForQuery.
+func (c *connection) selectRequestFilter(loggedIn <-chan struct{}) func(ctx context.Context, server io.Writer, client io.Reader) error {
+	switch {
+	case c.isReplication && c.database != hba.PhysicalReplication:
+		return c.CopyFeedback
+	case !c.isReplication || c.PrepareBackup == nil:
+		return nil
+	}
+	return func(ctx context.Context, server io.Writer, client io.Reader) error {
+		return copyBackupRequests(ctx, server, client, func(ctx context.Context, hasUnmarkedBase bool) error {
+			select {
+			case <-loggedIn:
+				return c.PrepareBackup(ctx, hasUnmarkedBase)
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	}
 }
 
 // readGreeting reads up to the server's first challenge, its refusal or the pid of its process.

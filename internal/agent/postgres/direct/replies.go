@@ -10,6 +10,7 @@ import (
 type replyObserver struct {
 	source  io.Reader
 	observe func(kind byte, body []byte)
+	onReady func()
 	framer  pgwire.Framer
 	body    []byte
 }
@@ -24,6 +25,9 @@ func (r *replyObserver) Read(buffer []byte) (int, error) {
 		input = input[consumedCount:]
 		if part.Kind != pgwire.ReplyCommandComplete && part.Kind != pgwire.ReplyReadyForQuery {
 			continue
+		}
+		if part.Kind == pgwire.ReplyReadyForQuery {
+			r.onReady()
 		}
 		if r.body = append(r.body, part.Body...); part.IsLast {
 			r.observe(part.Kind, r.body)

@@ -41,6 +41,9 @@ type Hooks struct {
 	CopyRequests func(server io.Writer, client io.Reader) error
 	// CopyFeedback, if set, precedes CopyRequests on a connection for logical replication.
 	CopyFeedback func(ctx context.Context, server io.Writer, client io.Reader) error
+	// PrepareBackup, if set, precedes each BASE_BACKUP of a client that has logged in. hasUnmarkedBase is set if that has uploaded a
+	// manifest without pgdata.ChecksumMarkerPath. An error ends the connection.
+	PrepareBackup func(ctx context.Context, hasUnmarkedBase bool) error
 	// IsUserRefused reports whether direct access is closed to every application of user.
 	IsUserRefused func(user string) bool
 	// NewReplyObserver returns a function that gets each CommandComplete and ReadyForQuery of one connection, before its barrier.

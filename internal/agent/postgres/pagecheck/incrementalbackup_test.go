@@ -15,10 +15,9 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
 	"siteshift.example/siteshift/internal/platform/files"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
-func TestAnIncrementalBackupOfAConvertedStandbyCombinesWithOneOfItsPrimary(t *testing.T) {
+func TestAnIncrementalBackupOfAConvertedStandbyCombinesWithOneOfAnyReplica(t *testing.T) {
 	t.Parallel()
 	origin := testserver.StartPostgres(t)
 	if _, err := os.Stat(filepath.Join(origin.BinDirectory, "pg_combinebackup")); err != nil {
@@ -52,8 +51,6 @@ func TestAnIncrementalBackupOfAConvertedStandbyCombinesWithOneOfItsPrimary(t *te
 	log, err := pgdata.OpenLog(standby.GetDataDirectory())
 	require.NoError(t, err)
 
-	var scanned domain.Position
-	// runCheckpoint ends with the agent's scan of the standby's log.
 	runCheckpoint := func() {
 		runSQL(primary, "CHECKPOINT")
 		end := runSQL(primary, "SELECT pg_logical_emit_message(true, '', '')")
@@ -63,11 +60,16 @@ func TestAnIncrementalBackupOfAConvertedStandbyCombinesWithOneOfItsPrimary(t *te
 			}
 			runSQL(server, "CHECKPOINT")
 		}
-		lsn, err := domain.ParseLSN(runSQL(standby, "SELECT pg_last_wal_replay_lsn()"))
-		replayed := domain.Position{Timeline: 1, LSN: lsn}
-		require.NoError(t, errors.Join(err, log.SummarizeBackups(t.Context(), standby.GetDataDirectory(), scanned, replayed)))
-		scanned = replayed
+	}
+	// prepareBackup is the agent's step before a backup of the standby. manifest is that of the earlier backup, or "".
+	prepareBackup := func(manifest string) {
+		require.NoError(t, pgdata.SetChecksumMarker(standby.GetDataDirectory(), true))
+		if manifest != "" && !strings.Contains(manifest, pgdata.ChecksumMarkerPath) {
+			lsn, err := domain.ParseLSN(runSQL(standby, "SELECT pg_last_wal_replay_lsn()"))
+			require.NoError(t, errors.Join(err, log.WriteRewriteSummary(standby.GetDataDirectory(), domain.Position{Timeline: 1, LSN: lsn})))
+		}
 		// The server may run as another user than the test.
+		require.NoError(t, standby.GetAccount().GrantOwnership(filepath.Join(standby.GetDataDirectory(), "pg_logical")))
 		paths, err := files.Glob(log.Directory, pgdata.SummaryDirectoryName+"/*.summary")
 		for _, path := range paths {
 			err = errors.Join(err, os.Chmod(filepath.Join(log.Directory, path), 0o644))
@@ -77,11 +79,15 @@ func TestAnIncrementalBackupOfAConvertedStandbyCombinesWithOneOfItsPrimary(t *te
 	// runChain takes a full backup of source, and an incremental one of the standby.
 	runChain := func(source *testserver.Postgres) (isRestorable, isWhole bool) {
 		full, incremental, restored := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "restored")
-		// The second checkpoint begins after the end of every summary that the scan has written.
+		// The second checkpoint begins after the end of every summary that prepareBackup has written.
 		runCheckpoint()
 		runCheckpoint()
+		prepareBackup("")
 		require.NoError(t, backUp(source, full))
 		runCheckpoint()
+		manifest, err := os.ReadFile(filepath.Join(full, "backup_manifest"))
+		require.NoError(t, err)
+		prepareBackup(string(manifest))
 		require.NoError(t, backUp(standby, incremental, "-i", filepath.Join(full, "backup_manifest")))
 		require.NoError(t, runTool("pg_combinebackup", "-N", "-o", restored, full, incremental))
 		control, controlErr := pgdata.ReadControlFile(restored)
@@ -95,7 +101,6 @@ func TestAnIncrementalBackupOfAConvertedStandbyCombinesWithOneOfItsPrimary(t *te
 	isRestorable, isWhole := runChain(standby)
 	require.True(t, isRestorable)
 	require.False(t, isWhole, "a chain of the standby's own backups stays incremental")
-	// No WAL shows a backup of a standby.
 	isRestorable, _ = runChain(unconverted)
-	knownbug.Expect(t, "L80", !isRestorable, "the restored server rejects the pages of another standby's backup")
+	require.True(t, isRestorable, "the restored server rejects the pages of another standby's backup")
 }

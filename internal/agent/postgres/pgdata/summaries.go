@@ -1,7 +1,6 @@
 package pgdata
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -68,36 +67,25 @@ func (l Log) SummarizeAsRewritten(dataDirectory string) error {
 	if err != nil || len(ancestors) == 0 || !l.HasSummaryDirectory() {
 		return err
 	}
-	return l.writeRewriteSummary(dataDirectory, ancestors[len(ancestors)-1])
+	return l.WriteRewriteSummary(dataDirectory, ancestors[len(ancestors)-1])
 }
 
-// SummarizeBackups makes an incremental backup of a standby hold every file whole if it builds on a backup before replayed,
-// unless the log shows that the primary has ended no backup since scanned. scanned may be zero.
-func (l Log) SummarizeBackups(ctx context.Context, dataDirectory string, scanned, replayed domain.Position) error {
-	const recordInfoBackupEnd = 0x50
-	if scanned.Timeline == replayed.Timeline {
-		reader := l.NewReader(replayed.Timeline)
-		defer reader.Close()
-		for record := range reader.ReadRecords(scanned.LSN, replayed.LSN) {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			if record.resourceManager == resourceManagerXLOG && record.info == recordInfoBackupEnd {
-				break
-			}
-			scanned.LSN = record.End
-		}
-		// A restarted standby replays the same log again.
-		if scanned.LSN >= replayed.LSN {
-			return nil
-		}
+// ChecksumMarkerPath is an empty file, by which a backup's manifest shows that the server had gained data checksums.
+const ChecksumMarkerPath = "pg_logical/siteshift_data_checksums"
+
+// SetChecksumMarker creates or removes ChecksumMarkerPath. It ignores a failed creation, which only makes the next incremental backup larger.
+func SetChecksumMarker(dataDirectory string, isPresent bool) error {
+	path := filepath.Join(dataDirectory, ChecksumMarkerPath)
+	if !isPresent {
+		return files.RemoveIfPresent(path)
 	}
-	return l.writeRewriteSummary(dataDirectory, replayed)
+	_ = os.WriteFile(path, nil, 0o640)
+	return nil
 }
 
-// writeRewriteSummary writes a summary of the timeline up to end in which each database has relation number 0, as after a
-// CREATE DATABASE that copies files.
-func (l Log) writeRewriteSummary(dataDirectory string, end domain.Position) error {
+// WriteRewriteSummary writes a summary of the timeline up to end in which each database has relation number 0, as after a
+// CREATE DATABASE that copies files. An incremental backup that builds on one before end then holds every file whole.
+func (l Log) WriteRewriteSummary(dataDirectory string, end domain.Position) error {
 	content := binary.NativeEndian.AppendUint32(nil, summaryMagic)
 	for _, pattern := range relationDirectoryPatterns {
 		directories, err := files.Glob(dataDirectory, pattern)
