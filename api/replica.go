@@ -14,6 +14,10 @@ type ProfileRequest struct {
 	PrecedesSwitchover bool `json:"precedes_switchover,omitempty"`
 	// BurstSize is the log, in bytes, that is expected right after that handoff.
 	BurstSize uint64 `json:"burst_size,omitempty"`
+	// CatalogPosition, if set, asks only for what the catalogs need of a host once a standby has replayed that position.
+	// DatabaseOIDs selects the databases, and nil all of them. An agent of 8fd8432b returns no usage.
+	CatalogPosition domain.Position `json:"catalog_position,omitzero"`
+	DatabaseOIDs    []uint32        `json:"database_oids,omitempty"`
 }
 
 // CheckpointRequest is the request of RunCheckpoint.

@@ -10,6 +10,6 @@
 // SYSTEM. It reads notifications of new files, so its cost does not grow with the logged tables or the sessions. During the hold,
 // it connects only to a database that has an unwaived unlogged sequence, or an unlogged table whose rows were deleted and not
 // truncated. If a host of the other site lacks a module or locale of the primary's, or has another libc or ICU, it also reads the
-// handoff's WAL, and connects to each database whose catalog has changed.
+// handoff's WAL, and connects to each database whose catalog has changed. After the seal, it asks the target for those that have changed during the hold.
 // A table whose name cannot be read is named by its file, such as base/5/16384.
 package handoffcheck

@@ -1,11 +1,14 @@
 package handoffcheck
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/domain/preflight"
 )
 
@@ -63,4 +66,23 @@ func TestTheRecheckFindsAnExtensionInAnyKindOfCommit(t *testing.T) {
 		require.Equal(t, name == "removed WAL", len(recheck.hosts.changedDatabaseOIDs) == 0, name)
 		execute("DROP EXTENSION citext")
 	}
+}
+
+// The drain does not hold a direct client or a background worker. The primary stands in for the target here.
+func TestAnExtensionThatADirectClientFirstUsesJustBeforeTheSealBlocks(t *testing.T) {
+	c, execute := startRecheckedServer(t, "autovacuum=off")
+	recheck, readCount := startHostRecheck(t, c, removeCitext), 0
+	runHold := func(statement string) error {
+		require.NoError(t, errors.Join(recheck.FindBlocker(t.Context(), StageOpen), recheck.FindBlocker(t.Context(), StageDrained)))
+		var sealedLSN domain.LSN
+		require.NoError(t, execute("SET synchronous_commit = local", statement).QueryRow(t.Context(), "SELECT (pg_current_wal_flush_lsn() - '0/0')::int8").Scan(&sealedLSN))
+		return recheck.FindSealedHostBlocker(t.Context(), sealedLSN, func(ctx context.Context, databaseOIDs []uint32) (*preflight.Usage, error) {
+			readCount++
+			return c.ReadHostUsage(ctx, databaseOIDs)
+		})
+	}
+	require.NoError(t, runHold("CREATE TABLE public.orders (id int)"))
+	require.NoError(t, runHold("INSERT INTO public.orders VALUES (1)"))
+	require.Equal(t, 1, readCount, "a hold without DDL must cost no call")
+	require.ErrorContains(t, runHold("CREATE EXTENSION citext"), "ridge-agent-1 lacks citext.control")
 }

@@ -80,7 +80,10 @@ func (h *handoff) runTask(ctx context.Context, kind ownership.TaskKind) error {
 		if err := h.endUnloggedTransfer(ctx); err != nil {
 			return err
 		}
-		return h.recheck.FindBlocker(ctx, handoffcheck.StageSealed)
+		if err := h.recheck.FindBlocker(ctx, handoffcheck.StageSealed); err != nil {
+			return err
+		}
+		return h.recheck.FindSealedHostBlocker(ctx, h.GetState().Position.LSN, h.readSealedUsage)
 	case ownership.TaskRendezvous:
 		h.stopWarming()
 	case ownership.TaskAdmit:

@@ -38,6 +38,9 @@ func (s Service) readProfile(ctx context.Context, request *api.ProfileRequest) (
 	if err != nil {
 		return nil, err
 	}
+	if request.CatalogPosition != (domain.Position{}) {
+		return m.readReplayedUsage(ctx, request)
+	}
 	if request.PrecedesSwitchover {
 		m.Server.PostponeChecksums()
 	}
