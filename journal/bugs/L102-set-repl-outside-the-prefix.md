@@ -23,6 +23,18 @@ Redis 7 returns no script's text, so the gate can neither prefix such a script (
 | Read the text from the server's memory | It needs the layout of each version's dictionary, or a search of all data. |
 | Valkey's `SCRIPT SHOW` before the call | It would put a call of the agent before a client's request, and so block a session loop behind a slow script. |
 
+A third model tried the remaining ways on Redis 7.0.15, with a script that was loaded directly and calls `set_repl`. Each failed:
+
+| Attempt | Result |
+|---|---|
+| Find the text in a replica's snapshot, or in the append-only file before and after a rewrite | None has it. |
+| `SCRIPT SHOW`, `DEBUG SCRIPT`, or `EVALSHA` under `SCRIPT DEBUG`, whose `whole` prints a script | The first two do not exist, and the debugger demands `EVAL`. |
+| Call it from a script with the prefix | Neither `f_DIGEST` nor `debug` is a global. |
+| Replace `redis.set_repl` for all scripts, also with `rawset` | The table is read-only. |
+| Call it inside `MULTI` | Its write is still not logged. |
+
+So only the first and the third option above are left. The first takes away ordinary use, and the third is not built.
+
 **D93 on Valkey is fixed for the scripts in use.** The gate notes up to 4,096 unknown digests, and a handoff's preflight and seal fetch their text with `SCRIPT SHOW`. From then on they count as loaded through a proxy, with their prefix.
 `TestAHandoffKeepsAScriptThatWasLoadedDirectlyAndCalledThroughTheGate` passes on Valkey 9.1, and is an expected failure on Redis 7.0. It costs one local round trip there, while clients call such scripts.
 No server lists its scripts, so one that no client has called through a proxy is still lost.

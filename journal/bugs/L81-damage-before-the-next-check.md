@@ -12,4 +12,4 @@
 **Open, and no fix is possible:** the time until the next check. Damage can follow any read, and an election cannot read 2 TB within its seconds. A zeroed page passes PostgreSQL's own checks
 (`TestAPageThatIsZeroedAfterAPassGivesNoWrongAnswer`). Shorter pauses only narrow that time.
 
-**Open, and not attempted:** MySQL's pages; a missing segment of `pg_xact`, which fails its readers; an abort that has turned into a commit; and `pg_multixact`.
+**Open, with fixes left to try:** MySQL's pages; a missing segment of `pg_xact`, which fails its readers; an abort that has turned into a commit; and `pg_multixact`.

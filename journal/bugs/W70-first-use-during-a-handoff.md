@@ -15,7 +15,11 @@
 | Keep the preflight's connections | Rejected by reading: they take connection slots, and block `DROP DATABASE` and a copy of `template1`. |
 | Abort on any change of a catalog between the drain and the seal | Rejected by reading: a direct client with temporary tables could block every rollback. |
 
-**Open.** The drain holds neither a direct client nor a background worker. Its first use between the drain and the seal is not checked (`TestAnExtensionThatADirectClientFirstUsesJustBeforeTheSeal`),
-and by reading a listener can miss its `NOTIFY`, which was not reproduced. Also by reading, a commit that is logged before the preflight and waits for a standby throughout it escapes both checks. A move within a site has no such recheck.
+**Direct clients and background workers** are not held by the drain, and the sealed server answers no query. So the recheck scans the WAL on to the seal. If a catalog has changed during the hold, the target replays that position and reads it
+(`TestAnExtensionThatADirectClientFirstUsesJustBeforeTheSealBlocks`). With differing hosts, such a hold takes a round trip and a login longer. A target of 8fd8432b gives no answer, and the handoff goes on as it did.
 
-A second model read the fix, for a new or a dropped database, a record at a page boundary and WAL that is gone, and found nothing. It ran no lab with differing hosts.
+**Open, with a fix left to try.** A listener can miss the `NOTIFY` of such a client between its capture and the seal, or between the promotion and its restored `LISTEN`. The WAL does not show which commit has notified.
+Closing every listener after any unheld commit would close them at each handoff beside a busy direct writer. Comparing the head of the notification queue in the server's shared memory would be exact, and was not tried.
+By reading, a commit that is logged before the preflight and waits for a standby throughout it escapes the checks of the catalogs, and a move within a site has no such recheck.
+
+A second model read the check after the drain, for a new or a dropped database, a record at a page boundary and WAL that is gone, and found nothing. It ran no lab with differing hosts.
