@@ -45,6 +45,16 @@ func (e *Engine) recoverSlots(ctx context.Context) {
 	}
 }
 
+// abandonUnmarkedSlots precedes recordStandby, and does nothing unless the replica has been a primary since the last one.
+func (e *Engine) abandonUnmarkedSlots() {
+	if lineage := e.Management.Get().Lineage; lineage.StandbyTimeline != 0 || lineage.Promotion.Timeline == 0 {
+		return
+	}
+	if err := e.Slots.AbandonUnmarkedSlots(); err != nil {
+		slog.Warn("the former primary may keep an outdated logical replication slot; drop it there", "resource", e.Resource.Name, "error", err)
+	}
+}
+
 // blockLostSlots follows a promotion.
 func (e *Engine) blockLostSlots(ctx context.Context) {
 	if control, err := pgdata.ReadControlFile(e.DataDirectory); err == nil && !control.IsLogical() {

@@ -66,6 +66,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	if repaired, err := e.repairReplica(ctx, upstream, description); repaired || err != nil {
 		return err
 	}
+	e.abandonUnmarkedSlots()
 	e.recordStandby(description.SystemID, e.highestPosition.Timeline)
 	isAwaited := description.IsOpening && !e.GetCurrentResource().HasReadReplica(e.Agent.Name)
 	if isAwaited && wasReplayStalled {

@@ -5,11 +5,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/durable"
 	"siteshift.example/siteshift/internal/platform/files"
@@ -20,7 +22,9 @@ import (
 const (
 	originPrefix = "siteshift slot "
 	// inheritedIncarnation is given to a slot whose marker release cc449ca has left empty.
-	inheritedIncarnation  = "inherited"
+	inheritedIncarnation = "inherited"
+	// abandonedIncarnation is given to a slot that a former primary has never replicated. No origin has it.
+	abandonedIncarnation  = "abandoned"
 	promotionQueryTimeout = 5 * time.Second
 	// DROP SUBSCRIPTION can hold the lock on the origins while it waits for the reply to its drop of a slot in the same server.
 	beginQuery = "BEGIN; SET LOCAL lock_timeout = 200; SET LOCAL synchronous_commit = local"
@@ -49,6 +53,24 @@ func (s *Server) DropUnrecordedSlots(ctx context.Context) error {
 			_, dropErr := s.Pool.Exec(ctx, query, name, formatOriginName(name, incarnation))
 			err = errors.Join(err, dropErr)
 		}
+	}
+	return err
+}
+
+// AbandonUnmarkedSlots is for a former primary that follows another one. Its logical slots without a marker would pass for those that
+// a user has created on a standby, although nothing retains their catalog rows. The next order or promotion drops them.
+func (s *Server) AbandonUnmarkedSlots() error {
+	names, err := s.ListNames()
+	for _, name := range names {
+		if s.IsReplicated(name) {
+			continue
+		}
+		state, readErr := os.ReadFile(s.getSlotPath(name, stateFileName))
+		// A physical slot has no confirmed position.
+		if confirmedLSN, _ := pgdata.ParseSlotConfirmedLSN(state); confirmedLSN != 0 {
+			readErr = durable.WriteFile(s.getSlotPath(name, markerFileName), []byte(abandonedIncarnation))
+		}
+		err = errors.Join(err, readErr)
 	}
 	return err
 }

@@ -49,7 +49,7 @@ func (s *Server) ReadOffers(excludedNames []string) (offers []api.SlotOffer, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(incarnations)) {
 		// Without an incarnation, DropUnrecordedSlots could not tell whether the original still exists.
-		if slices.Contains(excludedNames, name) || incarnations[name] == "" || !namePattern.MatchString(name) {
+		if slices.Contains(excludedNames, name) || incarnations[name] == "" || incarnations[name] == abandonedIncarnation || !namePattern.MatchString(name) {
 			continue
 		}
 		if _, restartLSN, err := s.readState(name); err == nil && restartLSN == 0 { // It is a placeholder, or the server has invalidated it.

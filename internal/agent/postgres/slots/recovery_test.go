@@ -131,3 +131,15 @@ func TestARebuildEndsTheReinstallDelay(t *testing.T) {
 	c.standby.ForgetInstallations()
 	c.installCopy()
 }
+
+func TestAFormerPrimaryDropsTheLogicalSlotsThatItHasNeverReplicated(t *testing.T) {
+	c := startCluster(t)
+	c.runRound()
+	c.primary.runSQL("SELECT pg_create_logical_replication_slot('late', 'test_decoding')", "SELECT pg_create_physical_replication_slot('backup')")
+	require.NoError(t, c.primary.AbandonUnmarkedSlots())
+	offers, err := c.primary.ReadOffers([]string{"decoder"})
+	require.NoError(t, err)
+	require.Empty(t, offers)
+	require.NoError(t, c.primary.DropUnrecordedSlots(t.Context()))
+	require.ElementsMatch(t, []string{"backup", "decoder", HorizonSlotName}, c.primary.runSQL("SELECT slot_name FROM pg_replication_slots"))
+}
