@@ -74,6 +74,12 @@ func (c *change) startLostSitePhase(operation *Operation) {
 	takeover.Report.Phase, takeover.PhaseGeneration = max(takeover.Report.Phase, lostSitePhases[operation.Command.Kind]), operation.Generation
 	c.state.Takeover, operation.HasEffect = &takeover, true
 	operation.Result.DivergentCopies = c.listDivergentCopies()
+	for _, name := range c.listAllResources() {
+		if c.Records[lostSite][name].Detached && !c.Records[c.Site][name].Detached {
+			addWarning(operation, fmt.Sprintf("site %s has detached %s, whose servers there may still accept writes; "+
+				"stop them, move their data directories away, and run `siteshift adopt %[2]s`", lostSite, name))
+		}
+	}
 	c.enterPhase(operation, PhaseLostSite)
 }
 
@@ -82,7 +88,7 @@ func (c *change) startLostSitePhase(operation *Operation) {
 func (c *change) listDivergentCopies() (copies []api.DivergentCopy) {
 	for _, resource := range c.Inventory.Resources {
 		own, remote := c.Records[c.Site][resource.Name], c.Records[c.getOtherSite()][resource.Name]
-		if !own.Takeovers.IsOtherSiteDeposed() || own.Detached || resource.Cache {
+		if !own.Takeovers.IsOtherSiteDeposed() || own.Detached || remote.Detached || resource.Cache {
 			continue
 		}
 		replicas := c.Inventory.ListReplicas(resource, c.getOtherSite())
@@ -98,12 +104,13 @@ func (c *change) listDivergentCopies() (copies []api.DivergentCopy) {
 	return copies
 }
 
-// listUnawareResources returns the resources whose record at the lost site has not reached phase of this site's takeover.
+// listUnawareResources returns the resources whose record at the lost site has not reached phase of this site's takeover. A site that
+// has detached a resource records nothing and asks for no log. Its next adoption gives it the marks.
 func (c *change) listUnawareResources(phase ownership.LostSitePhase) []string {
 	return slices.DeleteFunc(c.listAllResources(), func(resource string) bool {
-		own, remote := c.Records[c.Site][resource], c.Records[c.getOtherSite()][resource].Takeovers.Lost
-		won := own.Takeovers.Won
-		return own.Detached || won.Epoch <= own.Takeovers.Lost.Epoch || remote.Epoch == won.Epoch && remote.Phase >= phase
+		own, remote := c.Records[c.Site][resource], c.Records[c.getOtherSite()][resource]
+		won, lost := own.Takeovers.Won, remote.Takeovers.Lost
+		return own.Detached || remote.Detached || won.Epoch <= own.Takeovers.Lost.Epoch || lost.Epoch == won.Epoch && lost.Phase >= phase
 	})
 }
 

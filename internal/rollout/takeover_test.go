@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -220,6 +221,26 @@ func TestATakeoverOutlastsARestoreOfTheSurvivorsStore(t *testing.T) {
 		c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandRejoinSite, Site: north})
 		c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
 	}
+}
+
+func TestASiteRejoinsAlthoughItHasDetachedAResourceDuringTheCut(t *testing.T) {
+	c := startCluster(t, 1)
+	detached := c.getRecord(north, "orders")
+	detached.Detached = true
+	c.loseSite().requireTakeover(api.CommandDone, api.Command{Site: north})
+	c.isCut = false
+	c.editObservation = func(observation *Observation) {
+		observation.Records = maps.Clone(observation.Records)
+		observation.Records[north] = maps.Clone(observation.Records[north])
+		if observation.Records[north] != nil {
+			observation.Records[north]["orders"] = detached
+		}
+	}
+	c.runFor(2 * time.Second)
+	result := c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandRejoinSite, Site: north})
+	require.Len(t, result.Warnings, 1)
+	require.Contains(t, result.Warnings[0], "site north has detached orders")
+	require.False(t, slices.ContainsFunc(result.DivergentCopies, func(kept api.DivergentCopy) bool { return kept.Resource == "orders" }))
 }
 
 func TestTwoSitesThatTookEachOtherOverCanBothRejoin(t *testing.T) {
