@@ -52,9 +52,12 @@ func (p *networkPath) forwardBytes(destination io.Writer, source io.Reader) {
 	chunks := make(chan []byte, 1<<12)
 	go func() {
 		defer close(chunks)
-		for size, err := 0, error(nil); err == nil; {
+		for {
 			chunk := make([]byte, 16<<10)
-			size, err = source.Read(chunk)
+			size, err := source.Read(chunk)
+			if err != nil {
+				return
+			}
 			chunks <- chunk[:size]
 		}
 	}()
