@@ -125,7 +125,6 @@ func (s *supervisor) resumePrimary(ctx context.Context) {
 		return
 	}
 	s.logger.Info("attached to the running primary", "pid", suspended.Process.PID, "epoch", suspended.Epoch)
-	s.engine.AssumeEpoch(suspended.Epoch)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.report.ReplicaState = ownership.ReplicaState{Incarnation: suspended.Incarnation, CaughtUp: true}

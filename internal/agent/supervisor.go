@@ -168,6 +168,10 @@ func (s *supervisor) endIncarnation(cause error) {
 func (s *supervisor) run(ctx context.Context) {
 	defer s.downstreams.Reset()
 	defer func() { s.cancelSealWatch() }()
+	// This may read a segment of the log, which must not delay the lease that the node renews meanwhile.
+	if s.resumedGoal.Mode == ownership.ModeLead {
+		s.engine.AssumeEpoch(s.resumedGoal.Epoch)
+	}
 	var task sync.WaitGroup
 	defer task.Wait()
 	task.Go(func() { s.maintenance.Run(ctx) })
