@@ -140,7 +140,7 @@ func (r *replica) runReportedHandoff(ctx context.Context, order ownership.Handof
 	if !order.DryRun {
 		r.gate.BeginHandoff(!order.TerminateStragglers)
 	}
-	ended, reported := r.startHandoff(order), make(chan ownership.HandoffResult, 1)
+	ended, reported := r.startHandoff(ctx, order), make(chan ownership.HandoffResult, 1)
 	go func() {
 		result := <-ended
 		if order.DryRun && !result.IsOverloaded {

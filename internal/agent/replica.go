@@ -56,9 +56,9 @@ type replica struct {
 	// wake asks the run loop for a step.
 	wake chan struct{}
 
-	mutex         sync.Mutex
-	node          *ownership.Node
-	resultWaiters []chan ownership.HandoffResult
+	mutex  sync.Mutex
+	node   *ownership.Node
+	orders orderQueue
 
 	// The run loop owns the remaining fields.
 	previous      ownership.Output
@@ -135,19 +135,6 @@ func (r *replica) observeRecord(record ownership.Record) {
 		sendSignal(r.adoption.changed)
 	}
 	r.updateNode(func(node *ownership.Node, now time.Duration) { node.ObserveRecord(now, record) })
-}
-
-func (r *replica) startHandoff(order ownership.HandoffOrder) <-chan ownership.HandoffResult {
-	waiter := make(chan ownership.HandoffResult, 1)
-	r.updateNode(func(node *ownership.Node, now time.Duration) {
-		if state := r.management.Get().GetState(); state != api.ManagementManaged {
-			waiter <- ownership.HandoffResult{Outcome: ownership.OutcomeDeclined, Reason: "the resource is " + string(state)}
-			return
-		}
-		r.resultWaiters = append(r.resultWaiters, waiter)
-		node.StartHandoff(now, order)
-	})
-	return waiter
 }
 
 func (r *replica) getNodeStatus() ownership.Status {
@@ -238,7 +225,11 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 	r.lastRoute.queueWrite(r.node.GetLastRoute())
 	var waiters []chan ownership.HandoffResult
 	if output.Result != nil {
-		waiters, r.resultWaiters = r.resultWaiters, nil
+		waiters = r.orders.takeWaiters()
+		r.orders.startOrders(r.node, now, r.management.Get().GetState())
+		if len(r.orders.waiters) > 0 {
+			r.requestStep()
+		}
 	}
 	var handoffTarget string
 	if output.Phase != "" && !output.Task.Order.DryRun {

@@ -106,12 +106,12 @@ func (h *handoff) getConfirmationTimeout() time.Duration {
 	return max(minTimeout, marginFactor*(h.heldAt-h.sampledAt))
 }
 
-// StartHandoff begins to carry out order, unless a handoff is running already. A later Output has
-// the Result.
-func (n *Node) StartHandoff(now time.Duration, order HandoffOrder) {
+// StartHandoff begins to carry out order, or joins the running handoff if order repeats its own. If it returns true, the next
+// Output.Result answers order. Otherwise that Result belongs to another order, and the caller repeats the call after it.
+func (n *Node) StartHandoff(now time.Duration, order HandoffOrder) (isAccepted bool) {
 	n.now = now
-	if n.handoff != nil {
-		return
+	if h := n.handoff; h != nil || n.result != nil {
+		return h != nil && h.order.Generation == order.Generation && h.order.DryRun == order.DryRun
 	}
 	if order.StallBudget <= 0 {
 		order.StallBudget = StallLimit / 2
@@ -124,13 +124,14 @@ func (n *Node) StartHandoff(now time.Duration, order HandoffOrder) {
 	switch {
 	case n.record.Role == RoleReleased:
 		n.finishHandoff(OutcomeUnsettled, n.GetBlocker())
-	case !n.isOpen() || n.leaving:
+	case !n.isOpen() || n.isLeavingOrSwitchingOver():
 		n.finishHandoff(OutcomeDeclined, fmt.Sprintf("agent %s is not the writable primary", n.config.Agent))
 	case order.StallBudget < MinStallBudget:
 		n.finishHandoff(OutcomeDeclined, fmt.Sprintf("the stall budget is %s, expected at least %s", order.StallBudget, MinStallBudget))
 	default:
 		n.startAttempt()
 	}
+	return true
 }
 
 // ObserveTask passes the answer to Output.Task.
