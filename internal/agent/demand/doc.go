@@ -10,6 +10,8 @@
 // pauses do not shorten when the server slows. A wait is therefore passed on only once the pauses, of the session or
 // of all sessions together, have been too short for chance.
 //
+// A pause that is long beside the measured waits ends a busy period, whatever the estimate says: a pool's connection makes such pauses at any rate.
+//
 // A busy gate reads requests late, which looks like a pause. Replies that leave together share that delay, so a pause is also
 // compared with the shortest one of its cohort. Think times far below that delay cannot be told from a queue,
 // so the estimate for such a session is only reported.

@@ -59,10 +59,11 @@ func (p Pace) hasSpread() bool { return p.Spread >= max(minPause/2, p.Pause/3) }
 type busyPeriod struct {
 	startedAt    time.Time
 	requestCount int
-	pauseSum     time.Duration
-	spreadSum    time.Duration
-	wait         periodWait
-	evidence     float64
+	// waitSum is the time in which the session has awaited replies, and pauseSum the rest.
+	waitSum, pauseSum time.Duration
+	spreadSum         time.Duration
+	wait              periodWait
+	evidence          float64
 	// clientWait is what the latest request has waited inside the client, if that has a queue.
 	clientWait time.Duration
 }
@@ -90,6 +91,12 @@ func (e *queueEstimator) hasUsualPauses() bool {
 
 // isBusy reports whether the recent requests have taken a quarter of the usual interval, so that a queue is possible.
 func (e *queueEstimator) isBusy() bool { return 4*(e.recentInterval-e.recentPause) >= e.pace.Interval }
+
+// isIdleTime reports whether a client with a queue cannot have made pause, which the busy period does not include yet. It uses only measured
+// times, since an estimated wait that excuses a pause also grows by it.
+func (e *queueEstimator) isIdleTime(pause time.Duration) bool {
+	return pause > max(2*maxSchedulingDelay, 3*e.serviceWait, (e.period.waitSum-e.period.pauseSum)/4)
+}
 
 func (e *queueEstimator) hasQueue() bool { return e.period.evidence >= minEvidence }
 
@@ -130,9 +137,14 @@ func (e *queueEstimator) observeArrival(arrivedAt time.Time, pathDelay time.Dura
 	pause, previousWait := max(0, gap-pathDelay), period.clientWait+e.serviceWait
 	e.recentPause += (min(pause, paceWindow) - e.recentPause) / 8
 	e.recentInterval += (min(arrivedAt.Sub(previousArrival), paceWindow) - e.recentInterval) / 8
-	period.requestCount++
+	period.requestCount, period.waitSum = period.requestCount+1, period.waitSum+e.serviceWait
+	isIdleTime := e.isIdleTime(pause)
 	sharedDelay := all.cohorts.observePause(e.cohortID, pause)
 	period.pauseSum, period.spreadSum = period.pauseSum+pause, period.spreadSum+pause-sharedDelay
+	if isIdleTime {
+		e.completePeriod(pause, all)
+		return false
+	}
 	// A pause that is long beside the previous wait ends a busy period too, since the client's rate may have risen.
 	isShort = pause < max(min(e.pace.Pause*3/4, max(previousWait/2, 4*minPause)), minPause/2)
 	// The pauses that a busy gate measures include its own scheduling delay. As samples, they would lower the usual pause to that.
