@@ -30,3 +30,33 @@ func (n *Node) chargeDeferral(h *handoff) {
 		h.result.DeferralDuration = max(h.result.DeferralDuration, min(deferral+n.now-max(h.answeredAt, h.attemptAt), h.getDeferralLimit()))
 	}
 }
+
+// interruptionState is the last handoff or change of the primary that has stopped writes at this node. The leader of the control plane
+// sees neither if it has lost the result.
+type interruptionState struct {
+	duration, endedAt time.Duration
+	// primaryWritableAt is when another agent of this site was last writable, or zero once this one has followed it.
+	primaryWritableAt time.Duration
+}
+
+func (n *Node) trackInterruption() {
+	switch state := &n.interruption; {
+	case n.record.Role == RoleFollower:
+		state.primaryWritableAt = 0
+	case state.primaryWritableAt != 0 && n.isOpen():
+		*state = interruptionState{duration: n.now - state.primaryWritableAt, endedAt: n.now}
+	}
+}
+
+// chargeLostOrders lowers the budgets of h by its UnchargedDuration. A return keeps enough for one attempt.
+func (n *Node) chargeLostOrders(h *handoff) {
+	n.trackInterruption()
+	order, lostAt := &h.order, n.now-h.order.Lost.Age
+	h.result.UnchargedDuration = max(0, min(n.interruption.duration, n.interruption.endedAt-lostAt)-order.Lost.Charge)
+	var minBudget time.Duration
+	if order.IsReturn {
+		minBudget = min(order.TotalBudget, MinStallBudget)
+	}
+	order.TotalBudget = max(order.TotalBudget-h.result.UnchargedDuration, minBudget)
+	order.StallBudget = min(order.StallBudget, order.TotalBudget)
+}

@@ -119,6 +119,8 @@ func (n *Node) StartHandoff(now time.Duration, order HandoffOrder) (isAccepted b
 	order.StallBudget = min(order.StallBudget, StallLimit)
 	order.TotalBudget = max(cmp.Or(order.TotalBudget, StallLimit), order.StallBudget)
 	n.handoff = &handoff{order: order, basis: n.record, orderedAt: now, startedAt: now, phase: phasePreflight, phaseAt: now}
+	n.chargeLostOrders(n.handoff)
+	order = n.handoff.order
 	n.handoff.task = Task{HandoffID: n.generateID(), ID: n.generateID(), Order: order}
 	n.handoff.startTask(TaskCheck)
 	switch {
@@ -126,6 +128,9 @@ func (n *Node) StartHandoff(now time.Duration, order HandoffOrder) (isAccepted b
 		n.finishHandoff(OutcomeUnsettled, n.GetBlocker())
 	case !n.isOpen() || n.isLeavingOrSwitchingOver():
 		n.finishHandoff(OutcomeDeclined, fmt.Sprintf("agent %s is not the writable primary", n.config.Agent))
+	case order.StallBudget < MinStallBudget && n.handoff.result.UnchargedDuration > 0:
+		n.finishHandoff(OutcomeDeclined, fmt.Sprintf("a failover or an earlier attempt has stopped writes for %s, which has used the stall budget; repeat the command",
+			n.interruption.duration.Round(100*time.Millisecond)))
 	case order.StallBudget < MinStallBudget:
 		n.finishHandoff(OutcomeDeclined, fmt.Sprintf("the stall budget is %s, expected at least %s", order.StallBudget, MinStallBudget))
 	default:
@@ -191,6 +196,9 @@ func (n *Node) finishHandoff(outcome Outcome, reason string) {
 	}
 	result.Outcome, result.Reason, result.Route = outcome, reason, n.getBestRoute()
 	result.HasLongTransaction, result.IsOverloaded = n.handoff.taskResult.HasLongTransaction, n.handoff.taskResult.IsOverloaded
+	if result.HoldDuration > 0 || result.DeferralDuration > 0 {
+		n.interruption.duration, n.interruption.endedAt = result.HoldDuration+result.DeferralDuration, n.now
+	}
 	n.handoff, n.result = nil, &result
 }
 

@@ -107,6 +107,7 @@ type Node struct {
 	promotions         promotionState
 	rebuild            rebuildState
 	stall              stallState
+	interruption       interruptionState
 	// upstreamCheckedAt is the last time that nothing spoke against the connection of the follower's primary.
 	upstreamCheckedAt time.Duration
 	// markerCheckedAt is the last time that the owner's primary was not known to wait for a standby.
@@ -231,6 +232,7 @@ func (n *Node) Step(now time.Duration) Output {
 	n.updateGoal()
 	n.trackFormerPrimary()
 	n.trackArrival()
+	n.trackInterruption()
 	output := Output{
 		Adoption:       n.adoption,
 		Gate:           n.chooseGateGoal(),

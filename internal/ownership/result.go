@@ -36,6 +36,14 @@ type HandoffOrder struct {
 	// FailFast aborts as soon as the target's confirmation is overdue, because another order will follow.
 	FailFast   bool       `json:"fail_fast,omitempty"`
 	Rendezvous Rendezvous `json:"rendezvous,omitzero"`
+	Lost       LostOrders `json:"lost,omitzero"`
+}
+
+// LostOrders describes the preceding orders whose results did not arrive. The first was sent Age ago, and the budgets assume
+// that they have stopped writes for at most Charge.
+type LostOrders struct {
+	Age    time.Duration `json:"age"`
+	Charge time.Duration `json:"charge"`
 }
 
 // AwaitsBatch reports whether the handoff holds no write until every other of its batch is ready.
@@ -93,6 +101,8 @@ type HandoffResult struct {
 	HoldDuration time.Duration `json:"hold_duration"`
 	// DeferralDuration is the time before those holds for which long transactions were kept from starting.
 	DeferralDuration time.Duration `json:"deferral_duration,omitempty"`
+	// UnchargedDuration is the time beyond LostOrders.Charge for which a lost order, or the failover that ended it, has stopped writes.
+	UnchargedDuration time.Duration `json:"uncharged_duration,omitempty"`
 	// Stall, which the agent adds, is the longest wait of a request at either site, from the start of the preparation
 	// to the end of the backlog. PredictedStall was expected before the last hold, or by a dry run.
 	Stall          time.Duration `json:"stall,omitempty"`

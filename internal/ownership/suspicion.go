@@ -1,6 +1,10 @@
 package ownership
 
-import "time"
+import (
+	"time"
+
+	"siteshift.example/siteshift/internal/domain"
+)
 
 const (
 	// maxBackoffExponent limits the election backoff to 32 lease periods.
@@ -13,6 +17,9 @@ const (
 type suspicionState struct {
 	// heldDuration is the sum of their holds, as the primary's statuses show them. It counts until heldExpiry.
 	heldDuration, heldExpiry time.Duration
+	// earlierDuration is the part of heldDuration that precedes generation, and so belongs to other commands.
+	earlierDuration time.Duration
+	generation      domain.Generation
 	// isHolding describes the status that arrived at observedAt.
 	isHolding  bool
 	observedAt time.Duration
@@ -83,6 +90,7 @@ func (n *Node) observePrimaryHealth(status Status) {
 	lease := &n.lease
 	if status.Writable {
 		lease.appointmentCount, lease.backoffExpiry = 0, 0
+		n.interruption.primaryWritableAt = n.now
 	}
 	if status.Leased {
 		lease.primaryLeasedAt = n.now
@@ -127,6 +135,9 @@ func (n *Node) measureHold(status Status) {
 	if s.isHolding {
 		s.heldDuration += n.now - s.observedAt
 	}
+	if s.generation != n.record.Generation {
+		s.generation, s.earlierDuration = n.record.Generation, s.heldDuration
+	}
 	isArmed := n.record.Reservation != EpochReservation{}
 	if isArmed || status.Request.isHandoff() {
 		s.heldExpiry = n.now + holdRetention
@@ -148,16 +159,20 @@ func (n *Node) getSuspicionTimeout() time.Duration {
 	if wasHeard && (hasStopped || primary.Leaving) {
 		return LeaseDuration
 	}
-	timeout := SuspicionTimeout
+	timeout, maxTimeout := SuspicionTimeout, SuspicionTimeout-n.lease.loss.duration
 	if primary.Request.isHandoff() || n.findOwnerRequest().isHandoff() {
 		timeout = handoffSuspicionTimeout
 	}
-	if n.now < n.lease.suspicion.heldExpiry {
-		timeout -= n.lease.suspicion.heldDuration
+	if s := n.lease.suspicion; n.now < s.heldExpiry {
+		timeout -= s.heldDuration
+		// The holds of the last command, the time without a lease and the election share StallLimit, unless no election can still keep it.
+		if remaining := max(n.lease.primaryLeasedAt-n.lease.primarySeenAt, 0) + StallLimit - (s.heldDuration - s.earlierDuration); remaining > LeaseDuration {
+			maxTimeout = min(maxTimeout, max(remaining-reopenAllowance, LeaseDuration))
+		}
 	}
 	// The shorter timeouts are for a primary that is gone. One that is only slow may take longer to replace than to recover.
 	timeout = max(timeout, LeaseDuration) + max(n.lease.primaryReachedAt-n.lease.primarySeenAt, 0)
-	return min(timeout, SuspicionTimeout-n.lease.loss.duration)
+	return min(timeout, maxTimeout)
 }
 
 // suspectsPrimary reports whether the primary has given no sign of health for getSuspicionTimeout.

@@ -147,3 +147,21 @@ func TestALongHoldDoesNotShortenTheTimeoutOfAPrimaryThatIsOnlySlow(t *testing.T)
 		s.runFor(ownership.LeaseDuration)
 	}
 }
+
+func TestASlowTargetIsReplacedWithinWhatTheHoldsOfItsCutoverHaveLeft(t *testing.T) {
+	s := newSimulation(1)
+	source, target := s.findWritable(), s.findMachine(s.stores["ridge"].record.Primary)
+	source.hasLongTransaction = true
+	require.True(t, s.orderHandoff(ownership.HandoffOrder{IsUrgent: true}))
+	aborted := s.waitForResult(t)
+	s.requireOwner(t, "north")
+	s.longestStall = 0
+	require.True(t, s.orderHandoff(ownership.HandoffOrder{IsUrgent: true}))
+	require.True(t, s.runUntil(orderTimeout, func() bool { return isHolding(source) }))
+	s.runFor(1300 * time.Millisecond)
+	source.node.ObserveDrained(source.output.Gate.DrainID)
+	require.True(t, s.runUntil(orderTimeout, func() bool { return target.output.Goal.Mode == ownership.ModeLead }))
+	slowHostFaults["late grants"](target, true)
+	s.requireOwner(t, "ridge")
+	require.Less(t, aborted.HoldDuration+s.longestStall, ownership.StallLimit)
+}

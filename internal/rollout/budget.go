@@ -51,6 +51,11 @@ func (a *HoldAccount) addResult(order Order, result ownership.HandoffResult, now
 		// The stall limit does not apply to the wait for a verdict, and that wait must not prevent the undo.
 		hold = min(hold, order.Handoff.StallBudget)
 	}
+	if order.Handoff.IsReturn {
+		a.Outage += result.UnchargedDuration
+	} else {
+		a.Assumed += result.UnchargedDuration
+	}
 	*a = HoldAccount{
 		Reported: a.Reported + hold, Assumed: a.Assumed + a.boundLostHold(order.Agent, now), Outage: a.Outage,
 		// The longest wait may include the deferral.
@@ -66,6 +71,14 @@ func (a *HoldAccount) boundLostHold(agent string, now time.Time) time.Duration {
 		return a.LostBudget
 	}
 	return min(a.LostBudget, max(0, now.Sub(a.LostSince)))
+}
+
+// describeLostOrders lets agent correct the charge for them, since only it knows what they and a failover have really taken.
+func (a *HoldAccount) describeLostOrders(agent string, now time.Time) (lost ownership.LostOrders) {
+	if a.LostBudget > 0 {
+		lost = ownership.LostOrders{Age: now.Sub(a.LostSince), Charge: a.boundLostHold(agent, now)}
+	}
+	return lost
 }
 
 // chargeFailover counts a failover of the origin as an outage. It ends the forward attempts if it has taken their half of the stall

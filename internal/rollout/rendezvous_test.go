@@ -12,7 +12,6 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 // startLargeCluster returns a cluster whose first batch has 133 resources, at weight 20.
@@ -137,15 +136,15 @@ func TestAnOrderThatIsStillProbingADeadPrimaryIsNotChargedAsAHold(t *testing.T) 
 	require.Equal(t, api.CommandDone, c.waitForResult(commandID).Outcome)
 }
 
-func TestKnownBugTheFailoverOfASilentAgentIsChargedTooLittle(t *testing.T) {
+func TestTheFailoverOfASilentAgentIsChargedAsTheNextPrimaryHasMeasuredIt(t *testing.T) {
 	const outage = 3400 * time.Millisecond
 	c := startClusterAt(t, 20)
-	var retryBudget time.Duration
-	c.drawPreparation = func(order Order) (time.Duration, bool) {
-		if order.ID.Attempt > 1 {
-			retryBudget = order.Handoff.StallBudget
+	c.drawPreparation = func(order Order) (time.Duration, bool) { return time.Second, order.ID.Attempt > 1 }
+	var retries []ownership.HandoffOrder
+	c.editResult = func(order Order, result *ownership.HandoffResult) {
+		if order.ID.Resource == "orders" && order.ID.Attempt > 1 {
+			retries, result.UnchargedDuration = append(retries, order.Handoff), outage-order.Handoff.Lost.Charge
 		}
-		return time.Second, false
 	}
 	commandID := c.submitCommand(north, buildCutover())
 	c.runUntilHandoffStep(stepArm)
@@ -153,6 +152,9 @@ func TestKnownBugTheFailoverOfASilentAgentIsChargedTooLittle(t *testing.T) {
 	c.runFor(outage)
 	c.startElection(north, "orders")
 	c.applyTransition(north, "orders", ownership.Transition{Kind: ownership.Appoint, Basis: c.getRecord(north, "orders"), Agent: "north-1"})
-	c.waitForResult(commandID)
-	knownbug.Expect(t, "T58", outage+retryBudget+minStallBudget > ownership.StallLimit, "the outage, the next attempt and an undo may exceed the stall limit")
+	require.Equal(t, api.CommandAborted, c.waitForResult(commandID).Outcome)
+	c.requireShop(api.BatchShifting, 20, north)
+	require.Len(t, retries, 1)
+	require.GreaterOrEqual(t, retries[0].Lost.Age, outage)
+	require.LessOrEqual(t, retries[0].Lost.Charge+retries[0].TotalBudget+minStallBudget, ownership.StallLimit)
 }

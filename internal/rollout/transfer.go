@@ -273,6 +273,7 @@ func (c *change) orderHandoff(operation *Operation, transfer *Transfer) {
 			TerminateStragglers: operation.TerminatesStragglers || operation.Command.TerminateSessions, DryRun: operation.Command.DryRun,
 			FailFast: transfer.AttemptCount == 1 && !isUrgent, Rendezvous: c.buildRendezvous(operation, transfer), IsReturn: operation.Phase == PhaseReturn,
 			AwaitsTransactions: c.awaitsTransactions(operation) && !isUrgent, IsUrgent: isUrgent,
+			Lost:        transfer.Holds.describeLostOrders(c.getOriginRecord(transfer).Primary, c.Now),
 			AwaitsDrain: operation.Phase == PhaseCutover && !operation.Command.DryRun, ThrottlesWrites: operation.Phase == PhaseReturn && operation.Command.ThrottlesWrites,
 		},
 	}
