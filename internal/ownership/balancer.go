@@ -22,6 +22,8 @@ const (
 	capacityTimeConstant = time.Minute
 	// maxBatchLoadRatio is the ratio between two hosts' loads for their capacity that a batch tolerates.
 	maxBatchLoadRatio = 2
+	// minSuccessorCapacityShare is the least share of a slow host's capacity that the host needs to which it gives a primary.
+	minSuccessorCapacityShare = 0.8
 )
 
 // Host is what placement knows of a host. Each one gets a share of the load in proportion to its capacity.
@@ -54,12 +56,13 @@ type Balancer struct {
 	// coreSeconds and secondCount are the exponentially decayed sums of the capacity and of its duration, until observedAt.
 	coreSeconds, secondCount float64
 	observedAt               time.Duration
+	isSlow                   bool
 }
 
 // ObserveCapacity takes the cores that the host has offered since the last call, or 0 if that is not known. The capacity of
 // a host that has been confirmed as slow falls at once.
 func (b *Balancer) ObserveCapacity(now time.Duration, coreCount float64, isSlow bool) {
-	if coreCount > 0 {
+	if b.isSlow = isSlow; coreCount > 0 {
 		elapsed := min(now-b.observedAt, capacityTimeConstant).Seconds()
 		if b.secondCount == 0 {
 			elapsed = BalanceInterval.Seconds()
@@ -95,7 +98,9 @@ func (b *Balancer) PlanMoves(now time.Duration, placements map[string]Placement)
 			return candidate
 		}
 		agents := slices.DeleteFunc(slices.Sorted(maps.Keys(placement.Candidates)), func(agent string) bool {
-			return !placement.IsRecovering && (!areStatusesCurrent || !placement.gainsFromMove(host, getHost(agent)))
+			// A host that is even slower delays each request more, however few primaries it has.
+			isSlower := b.isSlow && getHost(agent).Capacity < minSuccessorCapacityShare*host.Capacity
+			return !placement.IsRecovering && (!areStatusesCurrent || isSlower || !placement.gainsFromMove(host, getHost(agent)))
 		})
 		if len(agents) > 0 {
 			successor := slices.MinFunc(agents, func(x, y string) int { return compareHosts(getHost(x), getHost(y), placement.Load) })

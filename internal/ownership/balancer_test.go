@@ -153,6 +153,17 @@ func TestAHostOfUnknownCapacityGetsOnlyThePrimariesThatMustMove(t *testing.T) {
 	}
 }
 
+func TestASlowHostGivesNoPrimaryToOneThatIsEvenSlower(t *testing.T) {
+	for capacity, expected := range map[float64]string{2.4: "", 4: "empty"} {
+		var balancer ownership.Balancer
+		balancer.ObserveCapacity(time.Hour, 4, true)
+		successors, _ := balancer.PlanMoves(time.Hour, map[string]ownership.Placement{
+			"checkout": {Load: 1, Candidates: map[string]ownership.Host{"empty": {Load: 1, Capacity: capacity}}, IsInBatch: true}, "others": {Load: 8.5},
+		})
+		require.Equal(t, expected, successors["checkout"])
+	}
+}
+
 func TestASwitchoverGoesToTheHostWithTheMostCapacityAlthoughItReportsLater(t *testing.T) {
 	for seed := range uint64(10) {
 		s := newSimulation(seed)
