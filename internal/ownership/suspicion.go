@@ -9,17 +9,15 @@ import (
 const (
 	// maxBackoffExponent limits the election backoff to 32 lease periods.
 	maxBackoffExponent = 5
-	// holdRetention is the time without a handoff after which the holds of earlier ones no longer shorten the suspicion timeout.
+	// holdRetention is the time without a handoff after which the holds of the last command no longer shorten the suspicion timeout.
 	holdRetention = time.Minute
 )
 
-// suspicionState measures how much of StallLimit the recent handoffs have used. Safety does not depend on it.
+// suspicionState measures how much of StallLimit the last command has used. Safety does not depend on it.
 type suspicionState struct {
-	// heldDuration is the sum of their holds, as the primary's statuses show them. It counts until heldExpiry.
+	// heldDuration is the sum of the holds of generation, as the primary's statuses show them. It counts until heldExpiry.
 	heldDuration, heldExpiry time.Duration
-	// earlierDuration is the part of heldDuration that precedes generation, and so belongs to other commands.
-	earlierDuration time.Duration
-	generation      domain.Generation
+	generation               domain.Generation
 	// isHolding describes the status that arrived at observedAt.
 	isHolding  bool
 	observedAt time.Duration
@@ -126,23 +124,22 @@ func (n *Node) discountOwnDelay() {
 	lease.steppedAt = n.now
 }
 
-// measureHold handles a status of the record's primary. The target of a handoff counts from its reservation until it is writable.
+// measureHold handles a status of the record's primary. The target of a handoff counts until it is writable. Its reservation outlasts
+// an attempt that the source has ended.
 func (n *Node) measureHold(status Status) {
 	s := &n.lease.suspicion
-	if n.now >= s.heldExpiry {
-		*s = suspicionState{}
+	if n.now >= s.heldExpiry || s.generation != n.record.Generation {
+		*s = suspicionState{generation: n.record.Generation}
 	}
 	if s.isHolding {
 		s.heldDuration += n.now - s.observedAt
-	}
-	if s.generation != n.record.Generation {
-		s.generation, s.earlierDuration = n.record.Generation, s.heldDuration
 	}
 	isArmed := n.record.Reservation != EpochReservation{}
 	if isArmed || status.Request.isHandoff() {
 		s.heldExpiry = n.now + holdRetention
 	}
-	s.isHolding, s.observedAt = isArmed || n.record.Role != RoleFollower && status.Leased && !status.Writable, n.now
+	isSourceHolding := isArmed && !n.peers[n.remoteRecord.Primary].Writable
+	s.isHolding, s.observedAt = isSourceHolding || n.record.Role != RoleFollower && status.Leased && !status.Writable, n.now
 }
 
 func (r HandoffRequest) isHandoff() bool { return r.AttemptID != 0 && !r.DryRun }
@@ -159,20 +156,17 @@ func (n *Node) getSuspicionTimeout() time.Duration {
 	if wasHeard && (hasStopped || primary.Leaving) {
 		return LeaseDuration
 	}
-	timeout, maxTimeout := SuspicionTimeout, SuspicionTimeout-n.lease.loss.duration
+	timeout := SuspicionTimeout
 	if primary.Request.isHandoff() || n.findOwnerRequest().isHandoff() {
 		timeout = handoffSuspicionTimeout
 	}
 	if s := n.lease.suspicion; n.now < s.heldExpiry {
-		timeout -= s.heldDuration
-		// The holds of the last command, the time without a lease and the election share StallLimit, unless no election can still keep it.
-		if remaining := max(n.lease.primaryLeasedAt-n.lease.primarySeenAt, 0) + StallLimit - (s.heldDuration - s.earlierDuration); remaining > LeaseDuration {
-			maxTimeout = min(maxTimeout, max(remaining-reopenAllowance, LeaseDuration))
-		}
+		// The election and an undo have to follow.
+		timeout = min(timeout, StallLimit-s.heldDuration-reopenAllowance-MinStallBudget)
 	}
 	// The shorter timeouts are for a primary that is gone. One that is only slow may take longer to replace than to recover.
 	timeout = max(timeout, LeaseDuration) + max(n.lease.primaryReachedAt-n.lease.primarySeenAt, 0)
-	return min(timeout, maxTimeout)
+	return min(timeout, SuspicionTimeout-n.lease.loss.duration)
 }
 
 // suspectsPrimary reports whether the primary has given no sign of health for getSuspicionTimeout.

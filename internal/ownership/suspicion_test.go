@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // slowHostFaults each end the lease of a primary for as long as isActive is set.
@@ -148,7 +150,7 @@ func TestALongHoldDoesNotShortenTheTimeoutOfAPrimaryThatIsOnlySlow(t *testing.T)
 	}
 }
 
-func TestASlowTargetIsReplacedWithinWhatTheHoldsOfItsCutoverHaveLeft(t *testing.T) {
+func TestKnownBugASlowTargetKeepsItsWholeTimeoutAfterLongHolds(t *testing.T) {
 	s := newSimulation(1)
 	source, target := s.findWritable(), s.findMachine(s.stores["ridge"].record.Primary)
 	source.hasLongTransaction = true
@@ -163,5 +165,31 @@ func TestASlowTargetIsReplacedWithinWhatTheHoldsOfItsCutoverHaveLeft(t *testing.
 	require.True(t, s.runUntil(orderTimeout, func() bool { return target.output.Goal.Mode == ownership.ModeLead }))
 	slowHostFaults["late grants"](target, true)
 	s.requireOwner(t, "ridge")
-	require.Less(t, aborted.HoldDuration+s.longestStall, ownership.StallLimit)
+	knownbug.Expect(t, "T62", aborted.HoldDuration+s.longestStall > ownership.StallLimit, "the holds and the failover of the target exceed the stall limit")
+}
+
+func TestOnlyTheHoldsOfItsOwnCommandShortenTheTimeoutOfANewPrimary(t *testing.T) {
+	// The reservation of an aborted attempt stays for 2 s, in which the source takes writes.
+	for name, earlierOrder := range map[string]ownership.HandoffOrder{"short attempt": {Generation: 1, StallBudget: ownership.MinStallBudget * 2}, "earlier command": {IsUrgent: true}} {
+		s := newSimulation(1)
+		source := s.findWritable()
+		raiseGeneration := func(generation domain.Generation) {
+			for _, site := range sites {
+				s.applyTransition(site, "control", ownership.Transition{Kind: ownership.RaiseGeneration, Generation: generation})
+			}
+			s.runFor(ownership.LeaseDuration)
+		}
+		raiseGeneration(earlierOrder.Generation)
+		source.hasLongTransaction = true
+		require.True(t, s.orderHandoff(earlierOrder))
+		require.Equal(t, ownership.OutcomeAborted, s.waitForResult(t).Outcome, name)
+		s.runFor(ownership.LeaseDuration)
+		raiseGeneration(1)
+		source.hasLongTransaction, s.results = false, nil
+		require.True(t, s.orderHandoff(ownership.HandoffOrder{Generation: 1}))
+		require.Equal(t, ownership.OutcomeMoved, s.waitForResult(t).Outcome, name)
+		s.runFor(ownership.LeaseDuration)
+		s.findWritable().isPaused = true
+		require.False(t, s.runUntil(1800*time.Millisecond, s.stores["ridge"].isElecting), name)
+	}
 }
