@@ -96,7 +96,8 @@ func (m *Meter) summarizeWaitsLocked(now time.Time) Waits {
 		}
 		if wait, isShort := m.getOpenWaitLocked(s, now); isShort {
 			waits.Longest, waits.Recent = max(waits.Longest, wait), max(waits.Recent, now.Sub(s.arrivedAt))
-			waits.IsSettled = waits.IsSettled && wait < current.getSlowWait()
+			// A request that follows a slow one may prove slow only after settlingDuration.
+			waits.IsSettled = waits.IsSettled && (wait < ShortDuration || max(wait, s.answeredWait) < current.getSlowWait())
 		} else if kind := m.kinds[s.key+s.roundTripIndex]; wait > 0 && (kind == nil || kind.runCount == 0) {
 			waits.IsSettled = false
 		}

@@ -173,3 +173,17 @@ func TestAMeasurementSettlesOnAHostWhoseOrdinaryRequestsAreSlow(t *testing.T) {
 	assert.True(t, isSettledAfter(70, 70))
 	assert.False(t, isSettledAfter(2000, 300, 300))
 }
+
+// A hold aligns the requests of all sessions, so a slow server answers none between two bursts.
+func TestAMeasurementDoesNotSettleBetweenTwoSlowRepliesToASession(t *testing.T) {
+	var meter Meter
+	session, repliedAt := meter.AddSession("", Pace{}, true, epoch), epoch.Add(time.Second)
+	meter.StartMeasurement(epoch)
+	meter.AddShortKinds(ShortKinds{Keys: []uint64{0}})
+	meter.ObserveRequest(session, Request{ArrivedAt: epoch, SentAt: epoch, StartsTransaction: true, HasKey: true})
+	meter.ObserveReply(session, repliedAt)
+	meter.ObserveRequest(session, Request{ArrivedAt: repliedAt, SentAt: repliedAt, StartsTransaction: true, HasKey: true})
+	for age := time.Duration(0); age < time.Second; age += 10 * time.Millisecond {
+		assert.False(t, meter.GetWaits(repliedAt.Add(age)).IsSettled, age)
+	}
+}
