@@ -154,5 +154,5 @@ and five commands ended 0.1 to 1.6 s after their last handoff. The two above 0.5
 So the undo does nothing for a starved site (T3), before C29 or after it. The likely reason is that the gate is starved too. It does act on a slow server behind a healthy gate (`test/e2e/slowtarget_test.go`). In two full-size runs, one of them before C29, it undid no batch.
 It was not switched off on separate machines. It stays, since the manual promises it and no harm was measured.
 
-**What stands in the way.** The gate cannot see a queue at a starved host, and it can still invent one for pools (T60). The calls' latency at the proxies would show both, and no decision uses it yet.
+**What stands in the way.** The gate cannot see a queue at a starved host. The calls' latency at the proxies would show it, and no decision uses it yet.
 The forecast for 1,000 sessions (D90) is unchanged: calibrating it needs twelve quiet cores.

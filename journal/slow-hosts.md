@@ -12,7 +12,7 @@ Leases and `maxGrantDelay` are unchanged, so safety is, and so are mixed version
 | The primary | Is replaced after |
 |---|---|
 | reports that its server has stopped | no time, or 1 s if it cannot reach the site store |
-| renews no lease | 2.5 s, or 2 s during a handoff, less the holds of the handoffs that followed each other within a minute, and at least 1 s |
+| renews no lease | 2.5 s, or 2 s during a handoff, but at most 3.3 s less the holds of the last command, and at least 1 s ([T61](bugs/T61-a-saturated-new-primary-was-deposed-after-one-second.md)) |
 | renews no lease, but its grants still reach it | 2.5 s, also in and after a handoff |
 | gets its grants too late, from a standby whose own steps are late | 10 s |
 

@@ -153,7 +153,7 @@ The typical handoff and the CPU time are better in every pair. **The tail is not
 - The second new run had three false declines of one database (T60).
 - In the third, one source host lost 57% of its time, and requests already failed before the first command. Two of its databases did not drain, so the first cutover was undone; its repetition moved the batch.
   The check of P4 failed for three databases, whose gaps added up to 5.6 to 11.7 s, against 8.9 s for one that did not move. The longest single gap was 2.6 s. The check of the rollback failed too: the source site
-  confirmed no checkout that began after the last one at the target, before the next command. That was not traced.
+  confirmed no checkout that began after the last one at the target, before the next command ([H179](bugs/H179-a-slow-host-gave-its-primaries-to-a-slower-one.md)).
 
 After that run, the rate rose from 6,000 to 18,000 requests/s in 60 s. None failed up to 13,000, which is 2.2 times the nominal rate, against 1.1 times at full size. At 15,000, a third failed for some seconds, and calls fell back to the other site.
 So the highest rate does not grow with the machines. The estate's busiest database grows with the rate, and a larger cluster always has a starved host.
