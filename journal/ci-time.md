@@ -59,3 +59,35 @@ The builds with the race detector and with `-trimpath` compiled every dependency
 
 The first run with both changes took 1,863 s instead of 2,069 s. While its labs ran, the load average had a median of 51 and a peak of 196, and the cores were 39% idle. The code had changed too, so neither gain is known by itself.
 The cores are still mostly idle for about five minutes, at the end of the simulations and of the package tests, and during `bench/scale`.
+
+## What a lab costs
+
+On a virtual machine whose host is oversubscribed, each wake-up of an idle core can wait for the host ([C33](bugs/C33-labs-fail-on-a-host-with-steal-time.md)).
+The figures are context switches a second, from `/proc/*/task/*/schedstat`, for a small lab on five cores. They hardly depend on the steal time, which varied from 2 to 55% and dominated every latency.
+
+No function of the product stood out in `perf`. In the services and the control nodes, about 70% of the switches (with one processor) were those of the Go runtime's monitor thread, which sleeps for 20 µs at a time while any goroutine runs.
+
+| Change | Processes | Idle | 120 requests/s |
+|---|---|---|---|
+| Before | 46 services | 4,150 | 21,000 |
+| One processor instead of four. A service now takes more when its load needs them. | | 2,960 | 11,800 |
+| And a timer slack of 1 ms | | 1,910 | 7,300 |
+| And no export timer while no span waits | | 410 | 6,600 |
+| Before | 6 control nodes | 8,200 | 9,000 |
+| That slack, and at most four processors | | 5,100 | 5,750 |
+| Before | Link emulator | 910 | 2,700 |
+| The same. Its delays use a timerfd, which has no slack. | | 750 | 2,170 |
+
+| The whole lab, in two alternating runs | Before | After |
+|---|---|---|
+| Idle: switches; cores | 18,500 and 18,200; 1.38 and 1.24 | 11,400 and 11,300; 1.23 and 1.27 |
+| 120 requests/s: switches; cores | 54,300 and 56,500; 3.34 and 3.27 | 35,200 and 35,300; 2.83 and 2.83 |
+
+The idle CPU time is within the noise. Labs that a released executable starts gain nothing.
+
+| Not kept | Why |
+|---|---|
+| One processor for a control node | With the slack it had 2,700 switches, but an fsync would then block the node until the monitor wakes |
+| The slack for agents and proxies | No gain was visible in one run |
+| 8 instead of 32 processors for an agent | 5,240 and 5,300 switches against 5,090 and 5,260, idle. A first comparison had shown a gain, but had compared restarted agents with others. |
+| A cheaper start | It is mostly copies, 10 to 20 s on five cores. The largest part, zstd, is about 15% of the agents' time and 5% of the whole. |

@@ -9,3 +9,4 @@
   run failed on a loaded host (5.1 and 22 s). The first release's version of the test fails on two cores too, with timeouts of 20 s.
 - **Test:** On two cores, that test marks its stall violations, and nothing else, as an expected failure. T3's expected failure in `test/e2e/slowtarget_test.go` shows the cause.
 - **Since the controlled cutover:** Three runs on two cores, which other work also used, had no stall violation. Two passed, and one failed because the report had no latency samples. It stays open.
+- **Once more:** One run on two cores of their own, with 3% steal time, passed in 180 s. Its longest stall in a cutover was 1.44 s.

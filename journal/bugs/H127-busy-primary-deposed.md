@@ -9,3 +9,4 @@
 - **Test:** `TestALapsedLeaseStartsNoElection`, the other tests of `suspicion_test.go`, and `TestARaisedPriorityAppliesToEachThreadAndToNoChild`.
 - **Cost:** A dead host or a killed agent fails over 1.5 s later.
 - **Left:** An agent without `LimitNICE`, as in a lab, can still starve beside 40 or more computing processes for each core. It caused [H167](H167-lossy-primary-stays.md) and [T50](T50-suspected-primary-wins-again.md).
+- **C24 since:** On two cores with 21 to 30% steal time, `lab up` succeeded 3 of 3 times, in 63 to 81 s and without an election. The demo was not repeated on three cores; see [C33](C33-labs-fail-on-a-host-with-steal-time.md).
