@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxBatchSize keeps one execution far below inspectionTimeout.
-	maxBatchSize = 64
+	maxBatchSize = 256
 	// maxBatchConcurrency leaves a connection of the Inspector to the logins.
 	maxBatchConcurrency = 3
 )

@@ -18,20 +18,15 @@ func (s *Session) Capture(server io.ReadWriter) ([]byte, error) {
 	}
 	state := &s.state
 	var p script
-	finishDiagnostics := s.addDiagnosticsReads(&p, found)
-	row := p.addRowQuery("CURRENT_ROLE()", "DATABASE()", "@@timestamp")
-	if state.ResultsCollation = 0; found.variables["character_set_results"] != "" {
-		p.addQuery("SELECT _latin1 'a' LIMIT 0", func(result mysqlwire.Result) error {
-			for _, column := range result.Columns {
-				state.ResultsCollation = column.Collation
-			}
-			return nil
-		})
-	}
+	expressions, finishDiagnostics := s.addDiagnosticsReads(&p, found)
+	row := p.addRowQuery(append([]string{"CURRENT_ROLE()", "DATABASE()", "@@timestamp"}, expressions...)...)
 	if err := s.runScript(server, &p); err != nil {
 		return nil, err
 	}
-	finishDiagnostics()
+	finishDiagnostics(row[3:])
+	if state.ResultsCollation = 0; found.variables["character_set_results"] != "" {
+		state.ResultsCollation = p.resultsCollation
+	}
 	state.Roles, state.Context.Schema, state.Timestamp = row[0], row[1], ""
 	// The clock has advanced since the last statement, unless the client has stopped it.
 	if row[2] == found.variables["timestamp"] {

@@ -54,14 +54,14 @@ func (s *Session) getRowCount() int64 {
 	return s.rowCount
 }
 
-// addDiagnosticsReads begins the script of a capture. The result stores what that has read.
-func (s *Session) addDiagnosticsReads(p *script, found inspection) (finish func()) {
+// addDiagnosticsReads begins the script of a capture. Its next query must have expressions, whose values finish takes.
+func (s *Session) addDiagnosticsReads(p *script, found inspection) (expressions []string, finish func(row []string)) {
 	state := &s.state
 	if state.RowCountReaders = found.rowCountReaders; state.IsDisturbed {
-		return func() {}
+		return nil, func([]string) {}
 	}
 	p.addQuery("GET DIAGNOSTICS @"+rowCountVariable+" = ROW_COUNT", nil)
-	if !s.lacksConditions {
+	if state.HasConditions && !s.lacksConditions {
 		p.addQuery("SHOW WARNINGS", func(result mysqlwire.Result) error {
 			state.HasConditions, state.Conditions = len(result.Rows) > 0, nil
 			for _, row := range result.Rows {
@@ -77,12 +77,11 @@ func (s *Session) addDiagnosticsReads(p *script, found inspection) (finish func(
 			return nil
 		})
 	}
-	expressions := []string{"FOUND_ROWS()", "@" + rowCountVariable}
+	expressions = []string{"FOUND_ROWS()", "@" + rowCountVariable}
 	if draw := fmt.Sprintf("CAST(RAND() * %d + 0.25 AS UNSIGNED)", seedModulus); state.HasSeeds {
 		expressions = append(expressions, draw, draw)
 	}
-	row := p.addRowQuery(expressions...)
-	return func() {
+	return expressions, func(row []string) {
 		if state.IsDisturbed, state.FoundRows, state.RowCount = true, row[0], row[1]; s.lacksRowCount {
 			state.RowCount = strconv.FormatInt(s.rowCount, 10)
 		}

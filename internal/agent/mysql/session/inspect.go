@@ -5,6 +5,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -91,7 +92,7 @@ func (i *inspection) addRow(kind, name, value string) {
 	switch {
 	case kind == "variable":
 		if i.variables == nil {
-			i.variables = make(map[string]string, len(variableClasses))
+			i.variables = map[string]string{}
 		}
 		i.variables[name] = value
 	case kind == "user" && name == rowCountVariable:
@@ -123,9 +124,33 @@ var otherStateQuery = threadQuery(`SELECT THREAD_ID, 'user', CAST(VARIABLE_NAME 
 
 func formatList(names []string) string { return "('" + strings.Join(names, "', '") + "')" }
 
+// variableFilter spares a read the rows of the variables that have their defaults, which are nearly all.
+type variableFilter struct {
+	once     sync.Once
+	query    threadQuery
+	defaults map[string]string
+}
+
+// readThreadVariables returns nil for a session without a thread. Any other has a timestamp and a pseudo_thread_id of its own.
 func (s *Session) readThreadVariables() (map[string]string, error) {
-	found, err := s.inspectThread(variablesQuery)
-	return found.variables, err
+	filter := &s.server.variableFilter
+	filter.once.Do(func() {
+		literals := []string{"X''"}
+		filter.defaults = map[string]string{}
+		for name, class := range variableClasses {
+			if value, exists := s.server.Defaults[name]; exists && class != classDerived {
+				filter.defaults[name], literals = value, append(literals, fmt.Sprintf("X'%x'", name+"="+value))
+			}
+		}
+		filter.query = variablesQuery + threadQuery(" AND CAST(CONCAT_WS('=', VARIABLE_NAME, VARIABLE_VALUE) AS BINARY) NOT IN ("+strings.Join(literals, ",")+")")
+	})
+	found, err := s.inspectThread(filter.query)
+	if err != nil || found.variables == nil {
+		return nil, err
+	}
+	variables := maps.Clone(filter.defaults)
+	maps.Copy(variables, found.variables)
+	return variables, nil
 }
 
 // PredictCapture implements driver.CapturePredictor.

@@ -68,29 +68,33 @@ func (s *Session) restoreVariables(server io.ReadWriter, p *script) (map[string]
 	for _, name := range alwaysCaptured {
 		missing[name] = expected[name]
 	}
-	for range maxRoundCount {
-		for _, assignment := range formatAssignments(missing) {
+	for round := range maxRoundCount {
+		assignments := formatAssignments(missing)
+		if round == 0 && len(missing) == len(alwaysCaptured) { // These need no privilege, so one request will do.
+			assignments = []string{strings.Join(assignments, ", ")}
+		}
+		for _, assignment := range assignments {
 			p.steps = append(p.steps, step{command: mysqlwire.CommandQuery, text: "SET " + assignment, mayFail: true})
 		}
 		if err := s.runScript(server, p); err != nil {
 			return nil, err
 		}
-		found, err := s.inspectThread(variablesQuery)
+		variables, err := s.readThreadVariables()
 		if err != nil {
 			return nil, errors.Join(driver.ErrServerUnavailable, err)
 		}
 		attempted := missing
-		p, missing = new(script), selectDifferent(expected, found.variables)
+		p, missing = new(script), selectDifferent(expected, variables)
 		for name := range missing {
 			_, wasAttempted := attempted[name]
-			_, exists := found.variables[name]
+			_, exists := variables[name]
 			if _, isChanged := s.state.Variables[name]; !isChanged && (!exists || wasAttempted && variableClasses[name] == classPrivileged) {
 				delete(expected, name)
 				delete(missing, name)
 			}
 		}
 		if len(missing) == 0 {
-			return found.variables, nil
+			return variables, nil
 		}
 	}
 	return nil, fmt.Errorf("the server has not accepted the session's %s", strings.Join(slices.Sorted(maps.Keys(missing)), ", "))

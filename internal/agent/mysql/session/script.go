@@ -24,7 +24,11 @@ type step struct {
 }
 
 // script is a pipeline of the gate's requests.
-type script struct{ steps []step }
+type script struct {
+	steps []step
+	// resultsCollation is that of a text in the result of addRowQuery.
+	resultsCollation uint16
+}
 
 func (p *script) addCommand(command byte, text string) {
 	p.steps = append(p.steps, step{command: command, text: text})
@@ -37,13 +41,14 @@ func (p *script) addQuery(text string, handleResult func(mysqlwire.Result) error
 // addRowQuery returns the row that will have the value of each expression, independently of character_set_results and sql_select_limit. NULL is empty.
 func (p *script) addRowQuery(expressions ...string) []string {
 	row := make([]string, len(expressions))
-	p.addQuery("SELECT CAST("+strings.Join(expressions, " AS BINARY) a, CAST(")+" AS BINARY) a LIMIT 1", func(result mysqlwire.Result) error {
-		if len(result.Rows) != 1 || len(result.Rows[0]) != len(row) {
+	p.addQuery("SELECT CAST("+strings.Join(expressions, " AS BINARY) a, CAST(")+" AS BINARY) a, _latin1 '' a LIMIT 1", func(result mysqlwire.Result) error {
+		if len(result.Rows) != 1 || len(result.Rows[0]) != len(row)+1 || len(result.Columns) != len(row)+1 {
 			return mysqlwire.ErrMalformed
 		}
-		for index, value := range result.Rows[0] {
-			row[index] = string(value)
+		for index := range row {
+			row[index] = string(result.Rows[0][index])
 		}
+		p.resultsCollation = result.Columns[len(row)].Collation
 		return nil
 	})
 	return row
