@@ -63,6 +63,7 @@ func (c *capture) annotateTransaction(pool *sql.DB, event binlog.Event) (binlog.
 		note.CopySource, event = c.replicaName, event.ReplaceText(query, copyDemandStatement)
 	}
 	c.schemaChangedAt.Store(time.Now().UnixNano())
+	clear(c.zoneUses)
 	for tokens := range statement.Split(query.Text, query.Mode) {
 		mayHaveOtherEngine, err := c.readEnvironment(pool, query, tokens, &note)
 		if err != nil {
@@ -85,6 +86,7 @@ func (c *capture) annotateTransaction(pool *sql.DB, event binlog.Event) (binlog.
 		if table, isReset := statement.FindCounterReset(tokens, query.Schema); isReset {
 			note.Properties[counterPrefix+table.String()] = ""
 		}
+		c.moveCounters(statement.ListRenamings(tokens, query.Schema), note.Properties)
 		if table, isAlter := statement.GetAlteredTable(tokens, query.Schema); isAlter && statement.CallsWeek(tokens) {
 			note.Properties[comparisonPrefix+table.String()] = newComparisonID()
 		}
@@ -134,7 +136,7 @@ func (c *capture) readEnvironment(pool *sql.DB, query binlog.Query, tokens sqlte
 // observeEvent requests a comparison after a data change that was logged as a statement.
 func (c *capture) observeEvent(event binlog.Event) {
 	if query, isQuery := event.DecodeQuery(); event.IsStatementContext() || isQuery && statement.IsDataKeyword(statement.GetFirstToken(query.Text, query.Mode)) {
-		c.hasStatementFormat.Store(true)
+		c.needsComparison.Store(true)
 	}
 }
 

@@ -79,8 +79,10 @@ type capture struct {
 	exposed atomic.Pointer[binlogPosition]
 	// repairCount is the number of calls of queueRepair whose repair has not ended.
 	repairCount atomic.Int32
-	// hasStatementFormat is set once a data change was logged as a statement.
-	hasStatementFormat atomic.Bool
+	// needsComparison is set once a standby may not repeat a data change exactly, as one that was logged as a statement.
+	needsComparison atomic.Bool
+	// zoneUses says, by binlog.Event.GetTableKey, whether a table has an expression that may depend on the time zone. Only readStream uses it.
+	zoneUses map[string]bool
 	// schemaChangedAt and conversionRequestedAt are Unix times in nanoseconds, and savepointsExpireAt is one in seconds.
 	schemaChangedAt, conversionRequestedAt, savepointsExpireAt atomic.Int64
 	properties                                                 propertyReader
@@ -128,7 +130,7 @@ func (e *Engine) startCapture(ctx context.Context, running *server, start binlog
 	log, directory := e.log.Load(), filepath.Dir(e.resolvePath(e.readBinlogPaths().Base))
 	state := log.GetState()
 	c := &capture{
-		epoch: state.GetLastEpoch().Number, server: running, log: log, directory: directory, logged: state.GTIDs,
+		epoch: state.GetLastEpoch().Number, server: running, log: log, directory: directory, logged: state.GTIDs, zoneUses: map[string]bool{},
 		downstreams: e.Downstreams, replicaName: e.getReplicaName(), settings: e.mergeSettings(), hasScheduler: e.hasEventScheduler(),
 		unsaved: []capturedRange{{log.GetAppendedLSN(), start}}, saved: binlogPosition{fileIndex: -1},
 	}
@@ -285,6 +287,7 @@ func (c *capture) appendTransaction(stream *bufio.Reader, event binlog.Event, po
 	isLogged := c.logged.Contains(transaction.ID)
 	// head has the GTID and BEGIN until the next event has decided on an annotation, which precedes them.
 	var head []binlog.Event
+	writer := zoneWriter{capture: c, pool: pool}
 	for isInHead := true; err == nil; {
 		if size += int64(len(event)); uint64(size) > transaction.Size || !event.IsInFile() {
 			return 0, fmt.Errorf("the events of transaction %s do not add up to %d bytes", transaction.ID, transaction.Size)
@@ -294,12 +297,13 @@ func (c *capture) appendTransaction(stream *bufio.Reader, event binlog.Event, po
 		case isLogged:
 		case isInHead && !isLast && (head == nil || event.IsBegin()):
 			head = append(head, event)
+			writer.observeStatement(event)
 		default:
 			if c.observeEvent(event); isInHead {
 				isInHead = false
 				event, err = c.appendHead(pool, head, event)
 			}
-			err = errors.Join(err, c.log.Append(txlog.KindEvent, isLast && err == nil, event))
+			err = errors.Join(err, writer.appendEvent(event, isLast && err == nil))
 		}
 		if err != nil || isLast {
 			break

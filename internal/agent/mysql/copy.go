@@ -219,6 +219,8 @@ var recipientSettings = map[string]string{
 	"skip-networking": "ON", "auto-generate-certs": "OFF", "caching-sha2-password-auto-generate-rsa-keys": "OFF", "sha256-password-auto-generate-rsa-keys": "OFF",
 	// It has no time zone tables and no certificate, and a clone needs packets of 2 MiB.
 	"default-time-zone": "+00:00", "require-secure-transport": "OFF", "tls-certificates-enforced-validation": "OFF", "transaction-read-only": "OFF", "max-allowed-packet": "64M",
+	// Its initialization prepares statements.
+	"max-prepared-stmt-count": "1024",
 }
 
 func (e *Engine) getRecipientDirectory() string { return e.getPath(copyDirectoryName, "recipient") }

@@ -97,6 +97,18 @@ func (c *capture) readChangedCounters(ctx context.Context, readsAll bool, previo
 	return counts, addCounters(ctx, c.server.admin, counts, knownCounts, changes)
 }
 
+// moveCounters gives each renamed table a property, which the next read corrects. The server forgets the table's inserts.
+func (c *capture) moveCounters(renamings []statement.Renaming, changes txlog.Properties) {
+	for _, renaming := range renamings {
+		oldKey := counterPrefix + renaming.Old.String()
+		counter, isChanged := changes[oldKey]
+		if !isChanged {
+			counter = c.log.GetProperties()[oldKey]
+		}
+		changes[oldKey], changes[counterPrefix+renaming.New.String()] = "", cmp.Or(counter, "1")
+	}
+}
+
 // readDrawnCounters reads the changed counters if a transaction commits that has rolled back to a savepoint. The server does not show its tables.
 func (c *capture) readDrawnCounters(ctx context.Context, pool *sql.DB, changes txlog.Properties) error {
 	// A transaction gets its GTID in its commit, so that of a dump has none.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"maps"
 	"regexp"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/mysql/session"
 	"siteshift.example/siteshift/internal/agent/mysql/txlog"
+	"siteshift.example/siteshift/internal/platform/files"
 )
 
 const (
@@ -51,11 +53,15 @@ func (s *server) readGlobals(ctx context.Context) (map[string]string, error) {
 }
 
 // setGlobals attempts every assignment. It sorts each character set before the collation that it resets.
-func (s *server) setGlobals(ctx context.Context, values map[string]string) (err error) {
+func (s *server) setGlobals(ctx context.Context, values map[string]string) error {
+	return s.setVariables(ctx, "GLOBAL", values)
+}
+
+func (s *server) setVariables(ctx context.Context, scope string, values map[string]string) (err error) {
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		// The server shows NULL as "", and some variables accept only one of the two.
-		if values[name] != "" || s.runStatements(ctx, "SET GLOBAL "+name+" = NULL") != nil {
-			err = errors.Join(err, s.runStatements(ctx, "SET GLOBAL "+name+" = "+session.FormatValue(values[name])))
+		if values[name] != "" || s.runStatements(ctx, "SET "+scope+" "+name+" = NULL") != nil {
+			err = errors.Join(err, s.runStatements(ctx, "SET "+scope+" "+name+" = "+session.FormatValue(values[name])))
 		}
 	}
 	return err
@@ -114,7 +120,7 @@ func (c *capture) readGlobals(ctx context.Context, previous, changes txlog.Prope
 	}
 	replacePrefix(changes, previous, globalPrefix, values)
 	changes[assignmentKey] = found.unloggedAt
-	if known := previous[assignmentKey]; c.hasStatementFormat.Swap(false) || strings.HasPrefix(known, c.server.UUID) && known != found.unloggedAt {
+	if known := previous[assignmentKey]; c.needsComparison.Swap(false) || strings.HasPrefix(known, c.server.UUID) && known != found.unloggedAt {
 		changes[comparisonPrefix] = newComparisonID()
 	}
 	return nil
@@ -140,20 +146,16 @@ func (e *Engine) restoreGlobals(ctx context.Context, running *server, properties
 	if err != nil {
 		return "", err
 	}
-	values, settings := map[string]string{}, e.mergeSettings()
+	values := map[string]string{}
 	for _, name := range found.changedNames {
 		if value, exists := (*running.baseline.Load())[name]; exists && isCarried(name) {
 			values[name] = value
 		}
 	}
-	for name, text := range selectPrefix(properties, globalPrefix) {
-		if changed, _ := decodeChangedGlobal(text); isCarried(name) && changed.Setting == getSetting(settings, name) {
-			values[name] = changed.Value
-		}
-	}
+	maps.Copy(values, e.selectChangedGlobals(properties))
 	maps.DeleteFunc(values, func(name, value string) bool {
 		current, exists := found.globals[name]
-		return !exists || current == value
+		return !exists || current == value || name == schedulerName
 	})
 	// The server adjusts some values to others, such as innodb_io_capacity to innodb_io_capacity_max.
 	for range 2 {
@@ -162,10 +164,51 @@ func (e *Engine) restoreGlobals(ctx context.Context, running *server, properties
 	return found.unloggedAt, err
 }
 
+// selectChangedGlobals returns the results of SET GLOBAL that no later change of the resource's settings has replaced.
+func (e *Engine) selectChangedGlobals(properties txlog.Properties) map[string]string {
+	values, settings := map[string]string{}, e.mergeSettings()
+	for name, text := range selectPrefix(properties, globalPrefix) {
+		if changed, isValid := decodeChangedGlobal(text); isValid && (isCarried(name) || name == schedulerName) && changed.Setting == getSetting(settings, name) {
+			values[name] = changed.Value
+		}
+	}
+	return values
+}
+
+// persistChangedGlobals precedes the restart of a detach. It also replaces what the server has persisted as an earlier primary.
+func (e *Engine) persistChangedGlobals(ctx context.Context) error {
+	if err := e.openLog(); err != nil || e.log.Load() == nil {
+		return err
+	}
+	values := e.selectChangedGlobals(e.log.Load().GetProperties())
+	if len(values) == 0 && !files.IsPresent(e.getPath(persistedFileName)) {
+		return nil
+	}
+	running, err := e.getReadyServer()
+	if err != nil || running.admin.PingContext(ctx) != nil {
+		running, err = e.ensureServer(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	names, err := running.listNames(ctx, "SELECT VARIABLE_NAME FROM performance_schema.persisted_variables "+
+		"JOIN performance_schema.variables_info USING (VARIABLE_NAME) WHERE SET_TIME IS NOT NULL")
+	for _, name := range names {
+		if isCarried(name) || name == schedulerName {
+			err = errors.Join(err, running.runStatements(ctx, "RESET PERSIST "+name))
+		}
+	}
+	if err = errors.Join(err, running.setVariables(ctx, "PERSIST_ONLY", values)); isServerError(err) {
+		slog.Error("the detached server will lack some values of SET GLOBAL", "resource", e.Resource.Name, "error", err)
+		return nil
+	}
+	return err
+}
+
 // needsScheduler reports whether a new primary runs scheduled events.
 func (e *Engine) needsScheduler(properties txlog.Properties) bool {
-	if changed, isChanged := decodeChangedGlobal(properties[globalPrefix+schedulerName]); isChanged && changed.Setting == getSetting(e.mergeSettings(), schedulerName) {
-		return changed.Value == "ON"
+	if value, isChanged := e.selectChangedGlobals(properties)[schedulerName]; isChanged {
+		return value == "ON"
 	}
 	return e.hasEventScheduler()
 }

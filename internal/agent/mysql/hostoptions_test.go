@@ -43,6 +43,7 @@ func TestACopyOfAServerWithUnusualOptionsServesAndKeepsItsTimeZoneAndCertificate
 			caching-sha2-password-auto-generate-rsa-keys = OFF
 			replica-compressed-protocol = ON
 			max-allowed-packet = 1M
+			max-prepared-stmt-count = 0
 			loose-validate_password.special_char_count = 3
 			`), 0o600))
 	}, "SET GLOBAL time_zone = 'Test/Zone'")

@@ -76,6 +76,17 @@ func TestATableThatLosesItsAutoIncrementColumnOrHasPartitionsGetsAUniqueKey(t *t
 		"SELECT GROUP_CONCAT(COLUMN_NAME ORDER BY ORDINAL_POSITION) FROM information_schema.COLUMNS WHERE TABLE_NAME = 'visits' AND COLUMN_KEY = 'PRI'"))
 }
 
+func TestRepairsLeaveTheAgentItsConnections(t *testing.T) {
+	first, _ := startPair(t)
+	for range adminConnectionCount + 1 {
+		scratch, err := first.server.Load().openScratchSession(first.getContext())
+		require.NoError(t, err)
+		t.Cleanup(scratch.discard)
+	}
+	first.runStatements(first.connectDirectly(), "CREATE TABLE keyless (id int); DO (SELECT COUNT(*) FROM keyless)")
+	require.Equal(t, "0", first.readValue("SELECT COUNT(my_row_id) FROM shop.keyless"))
+}
+
 func TestKnownBugAStandbyUpdatesTheWrongRowOfATableThatCannotGetAKey(t *testing.T) {
 	first, second := startPair(t)
 	first.runStatements(first.connect("shop"), `CREATE TABLE numbered (id bigint, name varchar(32), number int AUTO_INCREMENT, KEY (number));

@@ -185,7 +185,7 @@ func (s *server) removeChannel(ctx context.Context) error {
 }
 
 func (e *Engine) restartAsPlainServer(ctx context.Context) error {
-	if err := errors.Join(e.writeDetachedOptions(), e.applyEnvironment(), os.MkdirAll(e.getSocketDirectory(), 0o700)); err != nil {
+	if err := errors.Join(e.persistChangedGlobals(ctx), e.writeDetachedOptions(), e.applyEnvironment(), os.MkdirAll(e.getSocketDirectory(), 0o700)); err != nil {
 		return err
 	}
 	if err := e.stopServer(); err != nil {

@@ -30,14 +30,32 @@ const maxRewrittenTableSize = 64 << 20
 var innoDBRefusalCodes = []uint16{1075, 1117, 1118, 1166}
 
 // scratchSession is a connection of the agent whose variables, locks and temporary tables end with it.
-type scratchSession struct{ *sql.Conn }
-
-func (s *server) openScratchSession(ctx context.Context) (scratchSession, error) {
-	connection, err := s.admin.Conn(ctx)
-	return scratchSession{connection}, err
+type scratchSession struct {
+	*sql.Conn
+	server *server
 }
 
-func (s scratchSession) discard() { _ = s.Raw(func(any) error { return driver.ErrBadConn }) }
+// openScratchSession takes an open connection of the pool, which may then open another, since a repair can take any time.
+func (s *server) openScratchSession(ctx context.Context) (scratchSession, error) {
+	s.addScratchCount(1)
+	connection, err := s.admin.Conn(ctx)
+	if err != nil {
+		s.addScratchCount(-1)
+	}
+	return scratchSession{connection, s}, err
+}
+
+func (s *server) addScratchCount(difference int) {
+	s.scratchMutex.Lock()
+	defer s.scratchMutex.Unlock()
+	s.scratchCount += difference
+	s.admin.SetMaxOpenConns(adminConnectionCount + s.scratchCount)
+}
+
+func (s scratchSession) discard() {
+	_ = s.Raw(func(any) error { return driver.ErrBadConn })
+	s.server.addScratchCount(-1)
+}
 
 func (s scratchSession) runStatements(ctx context.Context, statements ...string) error {
 	for _, text := range statements {

@@ -57,6 +57,10 @@ type server struct {
 	lifetime        context.Context
 	endLifetime     context.CancelFunc
 	backgroundTasks sync.WaitGroup
+
+	// scratchMutex guards scratchCount, the number of open results of openScratchSession.
+	scratchMutex sync.Mutex
+	scratchCount int
 }
 
 // connectServer returns a server whose pools connect at their first use.

@@ -115,6 +115,25 @@ func FindCounterReset(tokens sqltext.Statement, defaultSchema string) (table Nam
 	return table, table != Name{}
 }
 
+// Renaming is the change of one table's name.
+type Renaming struct{ Old, New Name }
+
+// ListRenamings returns those of RENAME TABLE or ALTER TABLE, in the order in which they apply.
+func ListRenamings(tokens sqltext.Statement, defaultSchema string) (renamings []Renaming) {
+	if numbering, _ := FindNumbering(tokens, defaultSchema); numbering.NewTable != numbering.Table {
+		return []Renaming{{numbering.Table, numbering.NewTable}}
+	}
+	if !tokens.HasPrefix("RENAME") || !tokens.Get(1).Is("TABLE", "TABLES") {
+		return nil
+	}
+	for _, clause := range splitList(tokens[2:]) {
+		oldName, index := readName(clause, 0, defaultSchema)
+		newName, _ := readName(clause, index+1, defaultSchema)
+		renamings = append(renamings, Renaming{oldName, newName})
+	}
+	return renamings
+}
+
 // Numbering describes an ALTER TABLE that defines an AUTO_INCREMENT column. The server gives each row without a value the next
 // number of the table's counter. A copy of the table does so in the order of the old clustered index.
 type Numbering struct {
