@@ -150,7 +150,7 @@ func (e *experiment) runCommandUntilPhase(command api.Command, a aim) <-chan api
 }
 
 func (e *experiment) openTransaction(url string) (end func()) {
-	if *isMySQL {
+	if e.hasMySQL {
 		pool, err := labtest.OpenMySQL(url)
 		require.NoError(e.t, err)
 		transaction, err := pool.Begin()

@@ -49,6 +49,8 @@ type cluster struct {
 	initialProcesses []lab.Process
 	// hasDurableRedis is set if the Redis holds data, so that it is checked as a database.
 	hasDurableRedis bool
+	// hasMySQL is set if database is a MySQL.
+	hasMySQL bool
 }
 
 // startCluster starts a lab of executable, or of the current sources if that is empty.
@@ -57,6 +59,10 @@ func startCluster(t *testing.T, executable string) *cluster {
 }
 
 func startClusterWithRedis(t *testing.T, executable string, holdsData bool) *cluster {
+	return startClusterWithEngines(t, executable, holdsData, *isMySQL)
+}
+
+func startClusterWithEngines(t *testing.T, executable string, holdsData, hasMySQL bool) *cluster {
 	service := startService(t)
 	editInventory := func(inv *inventory.Inventory) {
 		inv.Services, inv.Ingress.Routes = []inventory.Service{service}, map[string]string{"/": serviceName}
@@ -66,11 +72,11 @@ func startClusterWithRedis(t *testing.T, executable string, holdsData bool) *clu
 	}
 	// Go listens with Multipath TCP by default, whose sockets accept no packet filter. No client uses it.
 	options := lab.Options{Size: lab.SizeMinimal, Executable: executable, Environment: []string{"GODEBUG=multipathtcp=0"}, EditInventory: editInventory}
-	if *isMySQL {
+	if hasMySQL {
 		require.NoError(t, labtest.CheckMySQL(t))
 		options.HasMySQL, options.MySQLName = true, database
 	}
-	c := &cluster{Lab: labtest.StartLab(t, options), hasDurableRedis: holdsData}
+	c := &cluster{Lab: labtest.StartLab(t, options), hasDurableRedis: holdsData, hasMySQL: hasMySQL}
 	t.Cleanup(func() {
 		if t.Failed() {
 			c.keepServerLogs(t)

@@ -15,6 +15,8 @@
 //	-rate            operations a second on each of the two databases and the cache (200)
 //	-histories       an existing directory that receives every scenario's history
 //	-redis-data      make the Redis hold data in every scenario
+//	-mysql           make the database at which the faults are aimed a MySQL
+//	-mysql-mib       the rows of mysql/large_data (2048), whose lab takes 25 times that space
 //
 // An aimed scenario takes about 8 s. Ten machines with 8 cores and 20 GB of free disk run all of them in 20 minutes:
 //
@@ -38,6 +40,8 @@
 //   - failover/... kills the primary's server, agent or both, also with the link cut, and prints the time to the next write.
 //   - serve/... cuts the link, stops all control nodes, hangs a new primary, or restarts every agent and proxy in turn.
 //   - partition/... isolates a new primary during its promotion, or the follower's primary.
+//   - mysql/... has a MySQL without -mysql. large_data copies, moves, fails over and verifies a large one.
+//   - power_loss/... and no_space/... need root. They shut down or fill the ext4 file systems of one host, one site or both.
 //   - store/... wipes a control node just after another was admitted as a learner.
 //   - saved/... and redis_data/... arrange the states in which the server alone would acknowledge, show or lose an unsaved write.
 //
