@@ -18,6 +18,7 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/proxy/h2c"
+	"siteshift.example/siteshift/internal/proxy/http1"
 	"siteshift.example/siteshift/internal/proxy/httpmessage"
 	"siteshift.example/siteshift/internal/transport/link"
 	"siteshift.example/siteshift/internal/transport/servicetls"
@@ -47,7 +48,7 @@ type upstreamHealth int
 
 const (
 	healthy upstreamHealth = iota
-	// An outlier fails its requests. It yields to healthy instances but causes no spill-over, which
+	// An outlier fails its requests, or seems paused. It yields to healthy instances but causes no spill-over, which
 	// would hide a bad build from the analysis.
 	outlier
 	// An ejected upstream refused a connection or failed a probe.
@@ -86,6 +87,8 @@ type upstream struct {
 	hasAnswered atomic.Bool
 	// unansweredSince is the start of the first call since the last response, or 0.
 	unansweredSince atomic.Int64
+	// ignoresClose is the result of the last probe of a silent HTTP/1.1 instance without a health check.
+	ignoresClose atomic.Bool
 	// lastSuccessTime is that of an instance's last response below status 500.
 	lastSuccessTime atomic.Int64
 	// lastProbeTime is negative before the first probe.
@@ -265,8 +268,7 @@ func (u *upstream) getHealth() upstreamHealth {
 	now, isEjected := getUptime(), u.isEjected.Load()
 	sinceProbe := time.Duration(now - u.lastProbeTime.Load())
 	// Calls on an established connection to a dead host get no error, and cause no dial.
-	unansweredSince := u.unansweredSince.Load()
-	isSilent := unansweredSince != 0 && time.Duration(now-unansweredSince) >= ejectedProbeInterval
+	isSilent := u.isSilent(now)
 	isProbeDue := isEjected && sinceProbe >= ejectedProbeInterval || (u.probeRequest != nil || isSilent) && sinceProbe >= probeInterval
 	if isProbeDue {
 		u.startProbe()
@@ -274,11 +276,16 @@ func (u *upstream) getHealth() upstreamHealth {
 	switch {
 	case isEjected:
 		return ejected
-	case now < u.outlierExpiry.Load():
+	case now < u.outlierExpiry.Load() || isSilent && u.ignoresClose.Load():
 		return outlier
 	default:
 		return healthy
 	}
+}
+
+func (u *upstream) isSilent(now int64) bool {
+	unansweredSince := u.unansweredSince.Load()
+	return unansweredSince != 0 && time.Duration(now-unansweredSince) >= ejectedProbeInterval
 }
 
 // startProbe does nothing while the previous one is running.
@@ -344,6 +351,7 @@ func (u *upstream) probeConnection(ctx context.Context) error {
 		if u.isTCP && hasMySQLGreeting(socket) {
 			u.countsProbes.Store(true)
 		}
+		u.ignoresClose.Store(!u.isTCP && u.isSilent(getUptime()) && !answersClose(socket))
 		return socket.Close()
 	}
 	connection, err := h2c.NewClientConnection(socket, probeTimeout, h2c.Keepalive{})
@@ -353,6 +361,14 @@ func (u *upstream) probeConnection(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// answersClose ends the input of an HTTP/1.1 server, which then closes its side unless it is paused or has no free worker.
+// That needs no request. Since the two look alike, neither is ejected.
+func answersClose(socket net.Conn) bool {
+	_ = errors.Join(http1.CloseWrite(socket), socket.SetReadDeadline(time.Now().Add(probeTimeout))) // The read fails too.
+	_, err := socket.Read(make([]byte, 1))
+	return !errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 // setEjection ejects the upstream for cause, or readmits it if cause is nil.

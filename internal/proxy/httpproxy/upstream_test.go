@@ -62,6 +62,17 @@ func TestAPausedGRPCInstanceFailsItsProbeUntilItResumes(t *testing.T) {
 	require.Eventually(t, func() bool { return instance.probeHealth() == nil }, 30*time.Second, 10*time.Millisecond)
 }
 
+func TestAPausedHTTP1InstanceIsAvoidedUntilItResumes(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	defer server.Close()
+	instance := newUpstream(server.Listener.Addr().String(), nil)
+	instance.unansweredSince.Store(getUptime())
+	require.Eventually(t, func() bool { return instance.getHealth() == outlier }, 30*time.Second, 10*time.Millisecond)
+	server.Start()
+	require.Eventually(t, func() bool { return instance.getHealth() == healthy }, 30*time.Second, 10*time.Millisecond)
+}
+
 func TestAnHTTP1InstanceAtTheAddressOfAGRPCInstancePassesItsProbe(t *testing.T) {
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
