@@ -147,6 +147,8 @@ func New(config engine.Config) (*Engine, error) {
 		IsNearConnectionLimit: e.Connector.IsNearLimit,
 	}
 	e.Unlogged.ScheduleDiscard()
+	// The timer that would have removed them has ended with the previous agent.
+	_ = pgdata.Log{Directory: e.WALDirectory}.RemoveSpareSegments(time.Now())
 	e.Archive = &archive.Tracker{
 		Resource: e.Resource.Name, StatePath: filepath.Join(e.Agent.StateDirectory, e.Resource.Name+".archived"), WALDirectory: e.WALDirectory,
 		OpenLog: e.OpenLog, QueryRow: e.Pool.QueryRow, ReadProgress: e.readProgressWithHistory,
