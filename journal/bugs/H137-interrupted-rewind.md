@@ -17,3 +17,6 @@
 
 **Left.** The replica is still copied if its own agent restarts before it is consistent, after five failed dry runs, if a further failover moves the fork or discards WAL that the transcript depends on,
 and if the upstream is at the other site. Without twice the transcript's size free on its disk, it rewinds directly, as before.
+
+Resuming after the agent's restart was considered again, and not built. The pending rewind would have to be stored in the rebuild flag, and withdrawn before the real run's first write.
+A mistake there rewinds a half-written directory, whereas today's copy only costs time.

@@ -48,3 +48,15 @@ Of the 9,200 during the moves, the checkout had about 1,500. Most others belonge
 
 - Only the reads of one entry service failed, after 15 s, beginning before the first command. That fits both such a queue and a full pool further down.
 - Reads and writes of one database took 3 to 4 s, and the generators refused the excess. That fits a pool of 8 that is too small.
+
+## A tenth with only the first cause fixed
+
+At 229648ab, 28,553 requests failed before the first fault, while three of north's data hosts lost about half of their time. That was a lack of capacity:
+
+- About 24,000 belonged to the busiest database, `d30-db`, for two minutes from `onboard` on. Its service had three pools of 8 connections, and 268 writes and 284 reads a second.
+  The probe's median write took 64 to 119 ms, so the writes alone needed 17 to 32 connections.
+- The service answered about 60% of its calls. Several proxies limited it, and their limits ended within 2 s of each other, after that write had fallen to about 40 ms. A stuck limit shows at one proxy alone.
+  Nearly all of the logged errors were the generators' own limit of open requests.
+- The two other services that were limited for long own the databases with the next most failed writes.
+- A few percent of the reads of two entry services timed out after 15 s. That went on for a minute in which no proxy limited a service of their call trees, so the first pattern above needs no limiter. The saturated pool was not identified.
+- Until 12 s into the load, one hub's cache had no server yet, since its adoption creates that.
