@@ -58,5 +58,5 @@ At 229648ab, 28,553 requests failed before the first fault, while three of north
 - The service answered about 60% of its calls. Several proxies limited it, and their limits ended within 2 s of each other, after that write had fallen to about 40 ms. A stuck limit shows at one proxy alone.
   Nearly all of the logged errors were the generators' own limit of open requests.
 - The two other services that were limited for long own the databases with the next most failed writes.
-- A few percent of the reads of two entry services timed out after 15 s. That went on for a minute in which no proxy limited a service of their call trees, so the first pattern above needs no limiter. The saturated pool was not identified.
+- A few percent of the reads of two entry services timed out after 15 s. That went on for a minute in which the proxies limited only the service above, which under 0.5% of those reads call. So the first pattern above needs no limiter. The saturated pool was not identified.
 - Until 12 s into the load, one hub's cache had no server yet, since its adoption creates that.
