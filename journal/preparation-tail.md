@@ -64,6 +64,6 @@ A session in flight now takes no slot, and a slot is freed after 1 s.
 - A rollback within seconds of a cutover still has to log every session in, since the former primary is killed and its successor is prepared in the background.
 - A starved source has no remedy: its sessions can be read only there. That is also why T35 stays open.
 - MySQL reads every session inside the hold (T45). With 2,500 sessions, its eight reads of the Performance Schema took 0.2 to 0.6 ms each, with the round trip. The two largest took 0.24 s each for all threads at once.
-  One such read for the whole hold is the next thing to try. It was not built, and a hold with few captures would still need the present one.
+  The sessions [now share those reads](bugs/T45-mysql-many-sessions.md), and their logins are the limit.
 - `checkpoint` waits up to 5 s for a standby's rewind after a failover, which was the tail of three commands at full size. A seal would turn that rewind into a full copy.
 - The source's profile connects to each database in turn. Concurrent connections would compete for the WAL senders near `max_connections` (H150).

@@ -27,6 +27,7 @@ The test is `TestRowsWithoutAKeyKeepTheirNumbersAtAnImmediateFailover`. If the n
 | Hold the replies until the comparison ends | The barrier is shared, so every session would wait for a scan or a copy. |
 
 **Open:** a table with an insert or delete trigger, which no session can disable; one of over 64 MiB, whose transaction would hold all commits; and a session under `LOCK TABLES`.
-Those are only compared (`TestKnownBugAFailoverBeforeTheComparisonRenumbersRowsWithATrigger`).
+Since [L104](L104-mysql-parallel-numbering.md) that includes a table with a key, unless the statement has `ALGORITHM = COPY`. The numbers exist only on the primary, and only row events can carry them:
+triggers would fire for those, and several transactions would leave a mixture after a failover. Those tables are only compared (`TestKnownBugAFailoverBeforeTheComparisonRenumbersRowsWithATrigger`).
 
 The rest of [H169](H169-mysql-table-that-innodb-refuses.md) and [H170](H170-mysql-table-without-a-key.md) has its own entries.

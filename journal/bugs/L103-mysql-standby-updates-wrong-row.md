@@ -8,5 +8,9 @@
 - **Options that lost:** 8.4 has no setting for another search. A key on the standbys alone is not in the events. Turning each update into a deletion and an insertion needs a decoder of rows, and changes what foreign keys do.
 - **Test:** `TestAStandbyUpdatesTheRightRowOfATableThatWasLeftWithoutAKey`. Two tests of numberings now give their table an `AUTO_INCREMENT` column, so that it stays without a key.
 - **Cost:** One more rebuild of such a table, for which its clients wait, and a comparison. That includes a `DROP PRIMARY KEY` whose `ADD` is a later statement, which 8fd8432b refused. A new `AUTO_INCREMENT` column must drop `my_row_id`.
-- **Left:** A table with an `AUTO_INCREMENT` column or partitions cannot get a unique key. A standby then reads the rows with the event's values in one of its indexes, which is wrong only if two of those collide
-  (`TestKnownBugAStandbyUpdatesTheWrongRowOfATableThatCannotGetAKey`). A table also stays without a key if the primary or its agent stops before the repair.
+- **Later:** A partitioned table gets a unique key that includes the columns of its partitioning. A new primary adds each key whose repair was interrupted, as by a handoff
+  (`TestATableThatLosesItsAutoIncrementColumnOrHasPartitionsGetsAUniqueKey`, `TestTheNextPrimaryAddsAKeyWhoseRepairWasInterrupted`).
+- **Attempt that failed:** A key with `DEFAULT (UUID_TO_BIN(UUID(), 1))` would fit beside an `AUTO_INCREMENT` column. But on 8.4.2, `INSERT ... VALUES` without a column list does not evaluate
+  the default of an invisible column. Each such row got the key 0, so the second failed with error 1062.
+- **Left:** A table with an `AUTO_INCREMENT` column, or with partitions by a column that can be NULL, cannot get a unique key. A standby then reads the rows with the event's values in one of its indexes, which is wrong only if two of those collide
+  (`TestKnownBugAStandbyUpdatesTheWrongRowOfATableThatCannotGetAKey`). The decoder of rows is the fix that is left to try.

@@ -87,10 +87,11 @@ func (c *capture) annotateTransaction(pool *sql.DB, event binlog.Event) (binlog.
 			note.Properties[counterPrefix+table.String()] = ""
 		}
 		c.moveCounters(statement.ListRenamings(tokens, query.Schema), note.Properties)
+		c.moveComparisons(tokens, query.Schema, note.Properties)
 		if table, isAlter := statement.GetAlteredTable(tokens, query.Schema); isAlter && statement.CallsWeek(tokens) {
 			note.Properties[comparisonPrefix+table.String()] = newComparisonID()
 		}
-		if numbering, isFound := statement.FindNumbering(tokens, query.Schema); isFound {
+		if numbering, isFound := statement.FindNumbering(tokens, query.Schema); isFound && !strings.HasSuffix(query.Text, orderedKeyComment) {
 			event = c.annotateNumbering(pool, event, query, numbering, &note)
 			c.repairNumbering(pool, query, numbering)
 		}

@@ -79,6 +79,8 @@ type capture struct {
 	exposed atomic.Pointer[binlogPosition]
 	// repairCount is the number of calls of queueRepair whose repair has not ended.
 	repairCount atomic.Int32
+	// hasAddedKeys is set once AddMissingKeys has nothing left to try.
+	hasAddedKeys atomic.Bool
 	// needsComparison is set once a standby may not repeat a data change exactly, as one that was logged as a statement.
 	needsComparison atomic.Bool
 	// zoneUses says, by binlog.Event.GetTableKey, whether a table has an expression that may depend on the time zone. Only readStream uses it.

@@ -14,6 +14,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/mysql/digest"
+	"siteshift.example/siteshift/internal/agent/mysql/session/sqltext"
 	"siteshift.example/siteshift/internal/agent/mysql/statement"
 	"siteshift.example/siteshift/internal/agent/mysql/txlog"
 )
@@ -48,6 +49,29 @@ func (c *capture) describeComparisons() string {
 	}
 	tables := slices.Sorted(maps.Keys(pending))
 	return strings.Join(tables[:min(len(tables), maxNamedObjectCount)], ", ")
+}
+
+// moveComparisons makes the pending comparison of a table follow its renaming, and end with the table.
+func (c *capture) moveComparisons(tokens sqltext.Statement, schema string, changes txlog.Properties) {
+	removeComparison := func(table statement.Name) string {
+		key := comparisonPrefix + table.String()
+		id, isChanged := changes[key]
+		if !isChanged {
+			id = c.log.GetProperties()[key]
+		}
+		if id != "" {
+			changes[key] = ""
+		}
+		return id
+	}
+	for _, renaming := range statement.ListRenamings(tokens, schema) {
+		if id := removeComparison(renaming.Old); id != "" {
+			changes[comparisonPrefix+renaming.New.String()] = id
+		}
+	}
+	for _, table := range statement.ListDroppedTables(tokens, schema) {
+		removeComparison(table)
+	}
 }
 
 // CheckComparisons reads the primary's properties, and returns an error while a comparison is pending, unless that is waived.
@@ -116,7 +140,7 @@ func (c *capture) listComparedTables(ctx context.Context, pending map[string]str
 		index := slices.IndexFunc(tables, func(table digest.Table) bool {
 			return strings.EqualFold(table.Schema, expected.Schema) && strings.EqualFold(table.Name, expected.Object)
 		})
-		if index < 0 { // It may have been renamed, or its statement has not committed yet.
+		if index < 0 { // Its schema has been dropped, or its statement has not committed yet.
 			return tables, nil
 		}
 		selected = append(selected, tables[index])

@@ -211,7 +211,7 @@ func (e *Engine) offerCopy(ctx context.Context, connection net.Conn, running *se
 	}
 	base, err := log.FindBase(func(state txlog.State) bool {
 		isSendable := downstream.IsVoter() || state.LSN <= e.Downstreams.GetMajorityLSN()
-		return isSendable && state.LSN > domain.LSN(e.damagedLSN.Load()) && executed.Covers(state.GTIDs)
+		return isSendable && state.LSN > log.GetDamagedLSN() && executed.Covers(state.GTIDs)
 	})
 	if err != nil {
 		return err

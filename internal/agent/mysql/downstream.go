@@ -38,7 +38,11 @@ func (e *Engine) ServeDownstream(ctx context.Context, connection net.Conn, downs
 		group.Go(func() error { return e.readStatuses(ctx, connection, log, downstream) })
 		err = e.sendRecords(ctx, connection, log, reader, downstream)
 		if errors.Is(err, txlog.ErrDamaged) {
-			e.damagedLSN.Store(max(e.damagedLSN.Load(), uint64(reader.LSN)))
+			log.MarkDamaged(reader.LSN)
+			if c := e.capture.Load(); c != nil {
+				_, markerErr := c.appendMarker(false)
+				err = errors.Join(err, markerErr)
+			}
 		}
 		return err
 	})
@@ -52,7 +56,7 @@ func (e *Engine) acceptStream(connection net.Conn, log *txlog.Log) (*txlog.Reade
 		return nil, err
 	}
 	checksum, err := log.ReadChecksum(request.LSN)
-	reply := streamReply{IsPurged: errors.Is(err, txlog.ErrPurged) || uint64(request.LSN) <= e.damagedLSN.Load(), HasConflict: err == nil && checksum != request.Checksum}
+	reply := streamReply{IsPurged: errors.Is(err, txlog.ErrPurged) || request.LSN <= log.GetDamagedLSN(), HasConflict: err == nil && checksum != request.Checksum}
 	if err != nil && !reply.IsPurged {
 		return nil, err
 	}

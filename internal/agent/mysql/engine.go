@@ -56,8 +56,6 @@ type Engine struct {
 	// hasRecipient, which the mode-changing methods own, is set while the data of a copy's temporary server is usable.
 	hasRecipient bool
 	donor        donorSlot
-	// damagedLSN is the last one at which a record of the log was unreadable.
-	damagedLSN atomic.Uint64
 
 	mutex sync.Mutex
 	// dataState and defect are results of the last Freeze.
@@ -131,7 +129,6 @@ func (e *Engine) closeLog() {
 	if log := e.log.Swap(nil); log != nil {
 		log.Close()
 	}
-	e.damagedLSN.Store(0)
 }
 
 // Close implements engine.Engine. A shutdown commits what waits for an acknowledgement, so a primary with such a transaction is killed.

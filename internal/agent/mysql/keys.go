@@ -3,8 +3,12 @@ package mysql
 import (
 	"context"
 	"database/sql"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
+
+	mysqldriver "github.com/go-sql-driver/mysql"
 
 	"siteshift.example/siteshift/internal/agent/mysql/binlog"
 	"siteshift.example/siteshift/internal/agent/mysql/session/sqltext"
@@ -14,8 +18,13 @@ import (
 // A standby finds the rows of a table without a key by a scan, and updates the wrong one if two have the same CRC-32 (MySQL bug 101828).
 // So a table that a schema change leaves without one gets an invisible key, before any client uses it.
 
-// ownKeyComment ends the statement of addKey.
-const ownKeyComment = " /* siteshift: the replicas need a key */"
+// One of these ends the statement of addKey. The first says that each replica has the rows in the same order.
+const (
+	orderedKeyComment   = " /* siteshift: the replicas need a key */"
+	unorderedKeyComment = " /* siteshift: the replicas need a key, and one order */"
+)
+
+const codeLockWaitTimeout = 1205
 
 // repairKey takes any schema change.
 func (c *capture) repairKey(pool *sql.DB, query binlog.Query, tokens sqltext.Statement) {
@@ -36,18 +45,65 @@ func (c *capture) repairKey(pool *sql.DB, query binlog.Query, tokens sqltext.Sta
 		isOrdered = len(columns) > 0 || !c.hadNoKey(pool, previous)
 	}
 	if isBuilt && mayLackKey {
-		c.queueRepair(pool, query, table, func(ctx context.Context, scratch scratchSession, table statement.Name) error {
-			if isAdded, err := addKey(ctx, scratch, table); !isAdded || isOrdered {
-				return err
-			}
-			return rewriteRows(ctx, scratch, table)
-		})
+		repair := addUnorderedKey
+		if isOrdered {
+			repair = addOrderedKey
+		}
+		c.queueRepair(pool, query, table, repair)
 	}
+}
+
+// AddMissingKeys repairs, once in each run of the capture, the tables whose repair a handoff, a failover or a restart has interrupted.
+func (e *Engine) AddMissingKeys(ctx context.Context) error {
+	c := e.capture.Load()
+	if c == nil || !c.isAcknowledging.Load() || c.hasAddedKeys.Load() || c.repairCount.Load() > 0 {
+		return nil
+	}
+	tables, err := c.server.listNames(ctx, "SELECT "+qualifyColumns("TABLE_SCHEMA", "TABLE_NAME")+userTablesSource+`(TABLE_SCHEMA, TABLE_NAME) NOT IN (
+		SELECT TABLE_SCHEMA, TABLE_NAME FROM information_schema.COLUMNS WHERE COLUMN_KEY = 'PRI' OR EXTRA LIKE '%auto_increment%' OR COLUMN_NAME = 'my_row_id')`)
+	var isRepeated bool
+	for _, table := range tables {
+		failure := c.addMissingKey(ctx, statement.ParseName(table))
+		answer, isAnswer := errors.AsType[*mysqldriver.MySQLError](failure)
+		isRepeated = isRepeated || isAnswer && answer.Number == codeLockWaitTimeout
+		if failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", table, failure))
+		}
+	}
+	c.hasAddedKeys.Store(!isRepeated && (err == nil || len(tables) > 0))
+	return err
+}
+
+// addMissingKey waits for the table only as long as the agent's other statements do.
+func (c *capture) addMissingKey(ctx context.Context, table statement.Name) error {
+	c.repairCount.Add(1)
+	defer c.repairCount.Add(-1)
+	scratch, err := c.server.openScratchSession(ctx)
+	if err != nil {
+		return err
+	}
+	defer scratch.discard()
+	if err := scratch.lockTable(ctx, table); err != nil {
+		return err
+	}
+	return addUnorderedKey(ctx, scratch, table)
+}
+
+func addOrderedKey(ctx context.Context, scratch scratchSession, table statement.Name) error {
+	_, err := addKey(ctx, scratch, table, orderedKeyComment)
+	return err
+}
+
+func addUnorderedKey(ctx context.Context, scratch scratchSession, table statement.Name) error {
+	if isAdded, err := addKey(ctx, scratch, table, unorderedKeyComment); !isAdded {
+		return err
+	}
+	return rewriteRows(ctx, scratch, table)
 }
 
 // addKey leaves the primary key free for the application. A table can have only one AUTO_INCREMENT column, and a unique key of a
 // partitioned one needs the columns of the partitioning. A standby uses a unique key only if none of its columns can be NULL.
-func addKey(ctx context.Context, scratch scratchSession, table statement.Name) (isAdded bool, err error) {
+func addKey(ctx context.Context, scratch scratchSession, table statement.Name, comment string) (isAdded bool, err error) {
 	var isNeeded, hasNullableColumn bool
 	var partitionColumns string
 	err = scratch.QueryRowContext(ctx, `SELECT COALESCE(MAX(has_key) = 0, FALSE), COALESCE(MAX(is_partitioning AND is_nullable), FALSE),
@@ -62,7 +118,7 @@ func addKey(ctx context.Context, scratch scratchSession, table statement.Name) (
 	}
 	addIndex := func(index string) error {
 		return scratch.runStatements(ctx, "SET innodb_strict_mode = 0",
-			"ALTER TABLE "+table.String()+" ALGORITHM = COPY, ADD my_row_id bigint unsigned NOT NULL AUTO_INCREMENT INVISIBLE, ADD "+index+ownKeyComment)
+			"ALTER TABLE "+table.String()+" ALGORITHM = COPY, ADD my_row_id bigint unsigned NOT NULL AUTO_INCREMENT INVISIBLE, ADD "+index+comment)
 	}
 	if !hasNullableColumn {
 		err = addIndex("UNIQUE (my_row_id" + partitionColumns + ")")

@@ -76,6 +76,26 @@ func TestATableThatLosesItsAutoIncrementColumnOrHasPartitionsGetsAUniqueKey(t *t
 		"SELECT GROUP_CONCAT(COLUMN_NAME ORDER BY ORDINAL_POSITION) FROM information_schema.COLUMNS WHERE TABLE_NAME = 'visits' AND COLUMN_KEY = 'PRI'"))
 }
 
+func TestTheNextPrimaryAddsAKeyWhoseRepairWasInterrupted(t *testing.T) {
+	first, second := startPair(t)
+	// The repair waits for this lock.
+	first.runStatements(first.connectDirectly(), "CREATE TABLE names (id int PRIMARY KEY, name text); LOCK TABLES names WRITE; ALTER TABLE names DROP id; INSERT INTO names VALUES ('a'), ('b')")
+	first.failOver(2, second)
+	second.waitUntil(func() error { return second.AddMissingKeys(second.getContext()) })
+	require.Equal(t, "1a,2b", second.requireEqualValue(first, "SELECT GROUP_CONCAT(my_row_id, name ORDER BY name) FROM shop.names"))
+}
+
+func TestNeitherAnAddedKeyNorADroppedTableKeepsAComparisonPending(t *testing.T) {
+	first, _ := startPair(t)
+	client := first.connect("shop")
+	first.runStatements(client, "CREATE TABLE report SELECT 1 n; DO (SELECT COUNT(*) FROM report)")
+	require.NoError(t, first.CheckComparisons(first.getContext()))
+	first.runStatements(client, "ALTER TABLE items ADD number serial; RENAME TABLE items TO old, old TO older")
+	require.Equal(t, "`shop`.`older`", first.capture.Load().describeComparisons())
+	first.runStatements(client, "DROP TABLE IF EXISTS report, shop.older")
+	require.NoError(t, first.CheckComparisons(first.getContext()))
+}
+
 func TestRepairsLeaveTheAgentItsConnections(t *testing.T) {
 	first, _ := startPair(t)
 	for range adminConnectionCount + 1 {

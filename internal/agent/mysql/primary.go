@@ -186,21 +186,46 @@ func (e *Engine) WatchCommits(ctx context.Context, timeout time.Duration) error 
 	// A large transaction advances only the sizes of the two files.
 	var previous txlog.Progress
 	var previousEnd binlogPosition
+	var previousRedoLSN string
 	advancedAt := time.Now()
 	for clock.Sleep(ctx, clock.UntilTick(commitWatchInterval)) == nil {
 		progress := c.log.GetProgress()
 		if progress.Err != nil {
 			return progress.Err
 		}
-		if end, _ := c.measureBinlog(); progress != previous || end != previousEnd || progress.Flushed == progress.Published && c.hasCaptured(end) {
+		end, _ := c.measureBinlog()
+		hasAdvanced := progress != previous || end != previousEnd
+		if !hasAdvanced && progress.Flushed == progress.Published && c.hasCaptured(end) {
+			redoLSN := c.server.readAwaitedRedoLSN(ctx)
+			hasAdvanced, previousRedoLSN = redoLSN == "" || redoLSN != previousRedoLSN, redoLSN
+		}
+		switch {
+		case hasAdvanced:
 			previous, previousEnd, advancedAt = progress, end, time.Now()
-		} else if end.offset == unknownOffset && time.Since(advancedAt) >= commitWatchInterval {
+		case end.offset == unknownOffset && time.Since(advancedAt) >= commitWatchInterval:
 			return errors.New("the file of the binary log has been removed, as by RESET BINARY LOGS AND GTIDS")
-		} else if time.Since(advancedAt) >= timeout {
+		case time.Since(advancedAt) >= timeout:
 			return fmt.Errorf("commits have waited for the disk for %s", timeout)
 		}
 	}
 	return context.Cause(c.ctx)
+}
+
+// readAwaitedRedoLSN returns the flushed end of the redo log while a commit waits and that log has more, and otherwise "". Such a commit
+// has not reached the binary log. A server that does not answer is left to the pings.
+func (s *server) readAwaitedRedoLSN(ctx context.Context) (lsn string) {
+	ctx, cancel := context.WithTimeout(ctx, propertyTimeout)
+	defer cancel()
+	var isWaiting bool
+	err := s.admin.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM performance_schema.threads WHERE PROCESSLIST_STATE = 'waiting for handler commit')").Scan(&isWaiting)
+	if err != nil || !isWaiting {
+		return ""
+	}
+	const current, flushed = "Innodb_redo_log_current_lsn", "Innodb_redo_log_flushed_to_disk_lsn"
+	if lsns, _ := readPairs(ctx, s.admin, buildVariablesQuery("global_status", []string{current, flushed})); lsns[current] != lsns[flushed] {
+		return lsns[flushed]
+	}
+	return ""
 }
 
 // hasCaptured reports whether the server has flushed and sent its binary log up to end.

@@ -66,6 +66,11 @@ func (s scratchSession) runStatements(ctx context.Context, statements ...string)
 	return nil
 }
 
+// lockTable precedes a tableRepair.
+func (s scratchSession) lockTable(ctx context.Context, table statement.Name) error {
+	return s.runStatements(ctx, "SET autocommit = 0, foreign_key_checks = 0", "LOCK TABLES "+table.String()+" WRITE")
+}
+
 type tableRepair func(context.Context, scratchSession, statement.Name) error
 
 func hasTableLock(ctx context.Context, pool *sql.DB, connectionID uint32, table statement.Name, condition string) (isFound bool, err error) {
@@ -121,7 +126,10 @@ func (c *capture) queueRepair(pool *sql.DB, query binlog.Query, table statement.
 		defer c.repairCount.Add(-1)
 		defer cancelRepair()
 		defer scratch.discard()
-		err := scratch.runStatements(repairing, "SET lock_wait_timeout = 31536000, autocommit = 0, foreign_key_checks = 0", "LOCK TABLES "+table.String()+" WRITE")
+		err := scratch.runStatements(repairing, "SET lock_wait_timeout = 31536000")
+		if err == nil {
+			err = scratch.lockTable(repairing, table)
+		}
 		if err == nil {
 			err = repair(repairing, scratch, table)
 		}
@@ -181,7 +189,7 @@ func rewriteRows(ctx context.Context, scratch scratchSession, table statement.Na
 
 // repairNumbering follows a statement that has numbered rows. Without a key, each replica has them in its own order.
 func (c *capture) repairNumbering(pool *sql.DB, query binlog.Query, numbering statement.Numbering) {
-	if strings.HasSuffix(query.Text, ownKeyComment) { // repairKey has decided on the rows.
+	if strings.HasSuffix(query.Text, unorderedKeyComment) { // repairKey has decided on the rows.
 		return
 	}
 	if !numbering.IsOrdered() || c.hadNoKey(pool, numbering.Table) {

@@ -172,8 +172,7 @@ func (s *Server) haveSameGrants(ctx context.Context, first, second account) (boo
 func (s *Server) listGrants(ctx context.Context, a account) (grants []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	quote := func(name string) string { return "`" + strings.ReplaceAll(name, "`", "``") + "`" }
-	name := quote(a.user) + "@" + quote(a.host)
+	name := quoteName(a.user) + "@" + quoteName(a.host)
 	rolesQuery := fmt.Sprintf("SELECT CONCAT(DEFAULT_ROLE_USER, '@', DEFAULT_ROLE_HOST) FROM mysql.default_roles WHERE USER = X'%x' AND HOST = X'%x'", a.user, a.host)
 	for _, query := range []string{"SHOW GRANTS FOR " + name, rolesQuery} {
 		rows, err := s.Inspector.QueryContext(ctx, query)

@@ -65,6 +65,8 @@ type Server struct {
 	batchQueues sync.Map
 	// accounts has the sharedRead of listRecentAccounts for each user name.
 	accounts sync.Map
+	// grants has the sharedRead of findGrantProblem for each of its queries.
+	grants sync.Map
 	// acceptedPasswords has the positive results of acceptsSession.
 	acceptedPasswords sync.Map
 }

@@ -155,8 +155,14 @@ func (s *Session) readThreadVariables() (map[string]string, error) {
 
 // PredictCapture implements driver.CapturePredictor.
 func (s *Session) PredictCapture() error {
-	_, err := s.inspectSession()
-	return err
+	if _, err := s.inspectSession(); err != nil {
+		return err
+	}
+	// A handoff finds this at the next server.
+	if reason := s.findGrantProblem(); reason != "" {
+		return &gatewire.ImmovableError{Reason: reason}
+	}
+	return nil
 }
 
 // awaitIdleThread returns once the session's thread has finished its last request, or after idleThreadTimeout.

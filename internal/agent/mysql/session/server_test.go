@@ -37,6 +37,7 @@ func TestSessionsOfAServerWithOtherDefaults(t *testing.T) {
 	t.Run("a state of the previous release is restored", s.testPreviousState)
 	t.Run("each method of authentication works without TLS", s.testMethods)
 	t.Run("a dry run names a login that is no longer valid", s.testChangedAccounts)
+	t.Run("a dry run names a revoked role or schema", s.testRevokedGrants)
 	t.Run("the account for the client's address decides", s.testSpecificAccount)
 	t.Run("a variable of generated columns cannot stay changed", s.testTableVariables)
 	t.Run("CONNECTION_ID() changes, as a dry run says", s.testConnectionID)

@@ -50,6 +50,8 @@ type Log struct {
 	segments               []segment
 	state                  State
 	writtenLSN, flushedLSN domain.LSN
+	// damagedLSN is the highest argument of MarkDamaged.
+	damagedLSN domain.LSN
 	// err is the first failure of a write or a flush, or os.ErrClosed.
 	err error
 }
@@ -170,7 +172,22 @@ func (l *Log) observeAppended(record Record) error {
 func (l *Log) isSegmentFull() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return int64(l.current.end-l.getLastSegment().start) >= l.SegmentSize
+	start := l.getLastSegment().start
+	return int64(l.current.end-start) >= l.SegmentSize || l.damagedLSN != 0 && start <= l.damagedLSN && l.damagedLSN < l.current.end
+}
+
+// MarkDamaged takes the start of an unreadable record. Its segment ends with the next entry, since a copy begins with a whole one.
+func (l *Log) MarkDamaged(lsn domain.LSN) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.damagedLSN = max(l.damagedLSN, lsn)
+}
+
+// GetDamagedLSN returns the highest argument of MarkDamaged, or 0.
+func (l *Log) GetDamagedLSN() domain.LSN {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.damagedLSN
 }
 
 // GetAppendedLSN returns the end of the last record. Only the writer may call it.

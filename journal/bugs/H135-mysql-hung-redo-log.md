@@ -1,0 +1,8 @@
+# H135: a MySQL primary with a hung redo log stayed the primary
+
+- **Found by:** A model, by reading. With the server's flushing thread suspended, a commit waited without end.
+- **Cause:** The watch of commits saw only the binary log and the agent's log, which such a commit never reaches.
+- **Fix:** While those stand still, it also counts a waiting commit whose redo log is unflushed and does not advance. After the same 20 s, the primary fails over.
+- **Test:** `TestAPrimaryWhoseRedoLogHangsFails`.
+- **Cost:** One query a second on an idle primary.
+- **Left, by reading:** A replica that fails at each start is not copied, and a damaged record in the primary's last segment blocks copies until the next segment. Neither was tried.
