@@ -135,6 +135,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Races in the package tests, and tests of the work at peak](races-in-package-tests.md)
 - [Review of removed and changed tests](review-of-changed-tests.md)
 - [Faults on separate machines](separate-machines.md)
+- [MySQL under link cuts, full disks, power loss and more data](mysql-under-faults.md)
 - [Growth over repeated cutovers](soak.md)
 - [A thousand proxies as processes](many-proxies.md)
 - [Tests of the workers, the shorter stall and the control of load](tests-of-the-faster-data-path.md)

@@ -23,7 +23,7 @@ go test ./test/fault -v -run FailingFileSystems -mysql -rate 100 -scenario 'powe
 go test ./test/fault -v -run TestMySQLKeeps -rate 50 -mysql-mib 1024 -scenario mysql/
 ```
 
-- The gaps of 20 s include 7 s without power. The gap of 60 s followed a fault of 7 s; a server retries a write without space once a minute.
+- The gaps of 20 s include 7 s without power. The gap of 60 s followed a fault of 7 s, probably because a server retries a write without space once a minute.
 - `large_data` copies a wiped standby, cuts over, kills the primary's host, rolls back, and verifies all six replicas. Its rows fill about half of each page, so 1 GiB of them take about 2 GB.
 - With 2,048 MiB, the table had 4.2 GB, and reached all replicas. The copy of the standby outlasted the test's wait of 90 s, which now grows with the size. That size was not run again.
 - These runs of `no_space` filled each disk by one `fallocate`, which can leave a few blocks. The test now goes on down to one block.

@@ -5,4 +5,5 @@
 - **Fix:** While those stand still, it also counts a waiting commit whose redo log is unflushed and does not advance. After the same 20 s, the primary fails over.
 - **Test:** `TestAPrimaryWhoseRedoLogHangsFails`.
 - **Cost:** One query a second on an idle primary.
-- **Left, by reading:** A replica that fails at each start is not copied, and a damaged record in the primary's last segment blocks copies until the next segment. Neither was tried.
+- **Also fixed:** A damaged record in the last segment of the agent's log blocked copies until that segment was full. It now ends with the next entry (`TestAStandbyIsCopiedPastADamagedRecordOfTheLastSegment`).
+- **Left, by reading:** A replica that fails at each start is not copied. A count of failed starts, as PostgreSQL has, was not tried.
