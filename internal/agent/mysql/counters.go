@@ -24,22 +24,27 @@ const (
 
 // readCounters has "" for each of tables that is missing, and "0" for one whose counter does not exist or has never been used.
 func readCounters(ctx context.Context, pool *sql.DB, tables []string) (map[string]string, error) {
-	counters, namesBySchema := map[string]string{}, map[string][]any{}
+	return readTableValues(ctx, pool, tables, "COALESCE(AUTO_INCREMENT, 0) FROM information_schema.TABLES WHERE")
+}
+
+// readTableValues has "" for each of tables without a row. selection is a query from its one expression up to its last condition, which is added.
+func readTableValues(ctx context.Context, pool *sql.DB, tables []string, selection string) (map[string]string, error) {
+	values, namesBySchema := map[string]string{}, map[string][]any{}
 	for _, table := range tables {
 		name := statement.ParseName(table)
-		counters[table], namesBySchema[name.Schema] = "", append(namesBySchema[name.Schema], name.Object)
+		values[table], namesBySchema[name.Schema] = "", append(namesBySchema[name.Schema], name.Object)
 	}
 	for schema, all := range namesBySchema {
 		for names := range slices.Chunk(all, maxCounterQueryCount) {
-			found, err := readPairs(ctx, pool, "SELECT "+qualifyColumns("TABLE_SCHEMA", "TABLE_NAME")+", COALESCE(AUTO_INCREMENT, 0) FROM information_schema.TABLES "+
-				"WHERE TABLE_SCHEMA = ? AND TABLE_NAME IN (?"+strings.Repeat(", ?", len(names)-1)+")", slices.Concat([]any{schema}, names)...)
+			found, err := readPairs(ctx, pool, "SELECT "+qualifyColumns("TABLE_SCHEMA", "TABLE_NAME")+", "+selection+
+				" TABLE_SCHEMA = ? AND TABLE_NAME IN (?"+strings.Repeat(", ?", len(names)-1)+")", slices.Concat([]any{schema}, names)...)
 			if err != nil {
 				return nil, err
 			}
-			maps.Copy(counters, found)
+			maps.Copy(values, found)
 		}
 	}
-	return counters, nil
+	return values, nil
 }
 
 // readInsertCounts returns no count, and every table with a counter, if the Performance Schema does not count inserts.

@@ -8,18 +8,13 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 
 	mysqldriver "github.com/go-sql-driver/mysql"
 
 	"siteshift.example/siteshift/internal/agent/mysql/statement"
 	"siteshift.example/siteshift/internal/agent/mysql/txlog"
 )
-
-// restoreWorkerCount leaves one connection of the pool to the pings.
-const restoreWorkerCount = adminConnectionCount - 1
 
 // restoreProperties gives a standby that has applied the whole log the last primary's properties. What the server refuses does not
 // prevent the promotion, and becomes a finding. It returns the value for assignmentKey.
@@ -29,15 +24,15 @@ func (e *Engine) restoreProperties(ctx context.Context, running *server, propert
 		objects = nil
 	}
 	events, eventsErr := running.listEventChanges(ctx, properties)
-	counters, countersErr := running.listCounterChanges(ctx, properties)
-	err = errors.Join(objectsErr, eventsErr, countersErr)
+	err = errors.Join(objectsErr, eventsErr)
 	var statements []string
 	if objects != nil {
 		statements = listObjectChanges(objects, selectPrefix(properties, objectPrefix))
 	}
-	if statements = append(statements, events...); len(statements)+len(counters) > 0 {
-		err = errors.Join(err, running.allowAdminWrites(ctx), running.runUnlogged(ctx, statements...), running.runConcurrently(ctx, counters))
+	if statements = append(statements, events...); len(statements) > 0 {
+		err = errors.Join(err, running.allowAdminWrites(ctx), running.runUnlogged(ctx, statements...))
 	}
+	err = errors.Join(err, running.restoreCounters(ctx, selectPrefix(properties, counterPrefix)))
 	unloggedAt, globalsErr := e.restoreGlobals(ctx, running, properties)
 	if err = errors.Join(err, globalsErr); isServerError(err) && unloggedAt != "" {
 		slog.Error("the new primary lacks some state of the previous one", "resource", e.Resource.Name, "error", err)
@@ -103,19 +98,6 @@ func (s *server) listEventChanges(ctx context.Context, properties txlog.Properti
 	return statements, rows.Err()
 }
 
-// listCounterChanges only raises counters.
-func (s *server) listCounterChanges(ctx context.Context, properties txlog.Properties) (statements []string, err error) {
-	expected := selectPrefix(properties, counterPrefix)
-	counters, err := readCounters(ctx, s.admin, slices.Collect(maps.Keys(expected)))
-	for table, text := range counters {
-		actual, actualErr := strconv.ParseUint(text, 10, 64)
-		if counter, _ := strconv.ParseUint(expected[table], 10, 64); actualErr == nil && counter > actual {
-			statements = append(statements, fmt.Sprintf("ALTER TABLE %s AUTO_INCREMENT = %d, ALGORITHM = INPLACE", table, counter))
-		}
-	}
-	return statements, err
-}
-
 // allowAdminWrites leaves a standby read-only for the clients. The server would resume the scheduler of a former primary.
 func (s *server) allowAdminWrites(ctx context.Context) error {
 	return s.runStatements(ctx, "SET GLOBAL event_scheduler = OFF", "SET GLOBAL super_read_only = OFF")
@@ -143,16 +125,4 @@ func (s *server) runUnlogged(ctx context.Context, statements ...string) error {
 		err = errors.Join(err, failure, connection.Raw(func(any) error { return driver.ErrBadConn }))
 	}
 	return err
-}
-
-// runConcurrently is runUnlogged for independent statements, which can share their flushes.
-func (s *server) runConcurrently(ctx context.Context, statements []string) error {
-	var workers sync.WaitGroup
-	var results [restoreWorkerCount]error
-	for index := range results {
-		part := statements[index*len(statements)/len(results) : (index+1)*len(statements)/len(results)]
-		workers.Go(func() { results[index] = s.runUnlogged(ctx, part...) })
-	}
-	workers.Wait()
-	return errors.Join(results[:]...)
 }
