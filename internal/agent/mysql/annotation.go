@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/mysql/binlog"
+	"siteshift.example/siteshift/internal/agent/mysql/gtid"
 	"siteshift.example/siteshift/internal/agent/mysql/session/sqltext"
 	"siteshift.example/siteshift/internal/agent/mysql/statement"
 	"siteshift.example/siteshift/internal/agent/mysql/txlog"
@@ -50,7 +51,7 @@ type annotation struct {
 }
 
 // annotateTransaction takes the first event of a transaction after its GTID and BEGIN. It appends any marker, and returns the event to log.
-func (c *capture) annotateTransaction(pool *sql.DB, event binlog.Event) (binlog.Event, error) {
+func (c *capture) annotateTransaction(pool *sql.DB, id gtid.ID, event binlog.Event) (binlog.Event, error) {
 	query, isQuery := event.DecodeQuery()
 	if !isQuery {
 		return event, nil
@@ -102,6 +103,7 @@ func (c *capture) annotateTransaction(pool *sql.DB, event binlog.Event) (binlog.
 		}
 		break // The others are the body of a stored program.
 	}
+	c.annotateOwnKeys(id, query, note.Properties)
 	payload, err := json.Marshal(note)
 	return event, errors.Join(err, c.ctx.Err(), c.log.Append(txlog.KindMarker, false, payload))
 }

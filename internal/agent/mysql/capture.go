@@ -89,6 +89,7 @@ type capture struct {
 	schemaChangedAt, conversionRequestedAt, savepointsExpireAt atomic.Int64
 	properties                                                 propertyReader
 	divisions                                                  divisionCache
+	ownKeys                                                    atomic.Pointer[ownKeyCache]
 	// ctx ends with the capture, and its cause says why.
 	ctx   context.Context
 	stop  context.CancelCauseFunc
@@ -151,6 +152,7 @@ func (e *Engine) startCapture(ctx context.Context, running *server, start binlog
 		return nil, err
 	}
 	c.received.source = c.connection
+	c.resetOwnKeys(state.Properties, state.GTIDs)
 	c.ctx, c.stop = context.WithCancelCause(running.lifetime)
 	context.AfterFunc(c.ctx, func() { _ = c.connection.Close() })
 	c.tasks.Go(func() { c.stop(fmt.Errorf("read the binary log: %w", c.readStream(start))) })
@@ -303,7 +305,7 @@ func (c *capture) appendTransaction(stream *bufio.Reader, event binlog.Event, po
 		default:
 			if c.observeEvent(event); isInHead {
 				isInHead = false
-				event, err = c.appendHead(pool, head, event)
+				event, err = c.appendHead(pool, transaction.ID, head, event)
 			}
 			err = errors.Join(err, writer.appendEvent(event, isLast && err == nil))
 		}
@@ -316,8 +318,8 @@ func (c *capture) appendTransaction(stream *bufio.Reader, event binlog.Event, po
 }
 
 // appendHead returns what to log for next, which follows head.
-func (c *capture) appendHead(pool *sql.DB, head []binlog.Event, next binlog.Event) (binlog.Event, error) {
-	next, err := c.annotateTransaction(pool, next)
+func (c *capture) appendHead(pool *sql.DB, id gtid.ID, head []binlog.Event, next binlog.Event) (binlog.Event, error) {
+	next, err := c.annotateTransaction(pool, id, next)
 	kind := txlog.KindBegin
 	for _, event := range head {
 		err, kind = errors.Join(err, c.log.Append(kind, false, event)), txlog.KindEvent

@@ -118,7 +118,7 @@ func addKey(ctx context.Context, scratch scratchSession, table statement.Name, c
 	}
 	addIndex := func(index string) error {
 		return scratch.runStatements(ctx, "SET innodb_strict_mode = 0",
-			"ALTER TABLE "+table.String()+" ALGORITHM = COPY, ADD my_row_id bigint unsigned NOT NULL AUTO_INCREMENT INVISIBLE, ADD "+index+comment)
+			"ALTER TABLE "+table.String()+" ALGORITHM = COPY, ADD "+statement.KeyColumn+", ADD "+index+comment)
 	}
 	if !hasNullableColumn {
 		err = addIndex("UNIQUE (my_row_id" + partitionColumns + ")")

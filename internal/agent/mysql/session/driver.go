@@ -85,6 +85,8 @@ type Driver struct {
 	// RewriteRequest, if set, is given the text of each COM_QUERY and COM_STMT_PREPARE of under 16 MiB, with the default schema and the
 	// SQL mode. The server gets rewritten instead, unless that is nil.
 	RewriteRequest func(text []byte, schema string, mode sqltext.Mode) (rewritten []byte, observer ReplyObserver)
+	// GetInsertClassifier, if set, returns nil while no table has the agent's own key.
+	GetInsertClassifier func() InsertClassifier
 
 	// passwords has the last one that the server has accepted for each user. It serves caching_sha2_password's fast path.
 	passwords sync.Map

@@ -59,6 +59,8 @@ type expectedReply struct {
 	replacement []byte
 	// observer is a result of Driver.RewriteRequest.
 	observer ReplyObserver
+	// hidesInsertID is connection.drawsOwnKey.
+	hidesInsertID bool
 
 	// predictSavepoint and predictDiagnostics set these.
 	savepoint                                       savepointState
@@ -156,6 +158,9 @@ func (s *Session) observeMessage(payload []byte) ([]byte, error) {
 	case payload[0] == mysqlwire.ReplyError:
 		return s.observeError(payload)
 	case r.phase == phaseResult && payload[0] == mysqlwire.ReplyOK:
+		if r.hidesInsertID {
+			payload = removeInsertID(payload)
+		}
 		return s.finishResult(payload, false)
 	case isEnd && (r.phase == phaseResult || r.phase == phaseRows):
 		return s.finishResult(payload, usesLegacyEOF)
@@ -259,7 +264,7 @@ func (s *Session) finishReply(ok mysqlwire.OK, hasRowCount bool) {
 func (s *Session) resetState() {
 	state := &s.state
 	state.Statements, state.Context = map[uint32]*statement{}, parserContext{Schema: state.Context.Schema}
-	state.HasSeeds, state.MayLackSavepoint, s.replies.savepoint = false, false, savepointNone
+	state.HasSeeds, state.LacksInsertID, state.MayLackSavepoint, s.replies.savepoint = false, false, false, savepointNone
 	s.longDataCount, s.hasUnrecordedStatement, s.hasCharacteristics, s.settings, s.unknownNames = 0, false, false, nil, contextNames
 }
 

@@ -83,6 +83,8 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 	}
 	if output, err = s.beginCommand(packet); err != nil {
 		r.isContinued, s.replies.phase = false, phaseNone
+	} else {
+		s.observeInsertID()
 	}
 	return consumedCount, output, err
 }
@@ -110,6 +112,9 @@ func (s *Session) buildPrelude(payload []byte) (p script) {
 			p.addRowCount(-1)
 		}
 		s.unknownNames, s.lacksRowCount = nil, s.lacksRowCount || s.rowCount > 0
+	}
+	if len(p.steps) == 0 {
+		s.addInsertIDPrelude(&p, payload)
 	}
 	return p
 }

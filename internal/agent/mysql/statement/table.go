@@ -62,7 +62,7 @@ func AddInvisibleKey(tokens sqltext.Statement) (edit Edit, isNeeded bool) {
 			return edit, false
 		}
 	}
-	return Edit{Offset: tokens[start].Offset + 1, Text: "my_row_id bigint unsigned NOT NULL AUTO_INCREMENT INVISIBLE PRIMARY KEY, "}, true
+	return Edit{Offset: tokens[start].Offset + 1, Text: KeyColumn + " PRIMARY KEY, "}, true
 }
 
 // isPrimaryKey reports whether the token at index is the KEY of a primary key's definition. A column's attribute may lack PRIMARY.
