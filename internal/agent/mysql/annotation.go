@@ -64,7 +64,7 @@ func (c *capture) annotateTransaction(pool *sql.DB, id gtid.ID, event binlog.Eve
 		note.CopySource, event = c.replicaName, event.ReplaceText(query, copyDemandStatement)
 	}
 	c.schemaChangedAt.Store(time.Now().UnixNano())
-	clear(c.zoneUses)
+	clear(c.variableUses)
 	for tokens := range statement.Split(query.Text, query.Mode) {
 		mayHaveOtherEngine, err := c.readEnvironment(pool, query, tokens, &note)
 		if err != nil {

@@ -83,8 +83,8 @@ type capture struct {
 	hasAddedKeys atomic.Bool
 	// needsComparison is set once a standby may not repeat a data change exactly, as one that was logged as a statement.
 	needsComparison atomic.Bool
-	// zoneUses says, by binlog.Event.GetTableKey, whether a table has an expression that may depend on the time zone. Only readStream uses it.
-	zoneUses map[string]bool
+	// variableUses names, by binlog.Event.GetTableKey, the variables that a table's expressions may depend on. Only readStream uses it.
+	variableUses map[string]string
 	// schemaChangedAt and conversionRequestedAt are Unix times in nanoseconds, and savepointsExpireAt is one in seconds.
 	schemaChangedAt, conversionRequestedAt, savepointsExpireAt atomic.Int64
 	properties                                                 propertyReader
@@ -133,7 +133,7 @@ func (e *Engine) startCapture(ctx context.Context, running *server, start binlog
 	log, directory := e.log.Load(), filepath.Dir(e.resolvePath(e.readBinlogPaths().Base))
 	state := log.GetState()
 	c := &capture{
-		epoch: state.GetLastEpoch().Number, server: running, log: log, directory: directory, logged: state.GTIDs, zoneUses: map[string]bool{},
+		epoch: state.GetLastEpoch().Number, server: running, log: log, directory: directory, logged: state.GTIDs, variableUses: map[string]string{},
 		downstreams: e.Downstreams, replicaName: e.getReplicaName(), settings: e.mergeSettings(), hasScheduler: e.hasEventScheduler(),
 		unsaved: []capturedRange{{log.GetAppendedLSN(), start}}, saved: binlogPosition{fileIndex: -1},
 	}

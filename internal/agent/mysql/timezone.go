@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"siteshift.example/siteshift/internal/agent/mysql/binlog"
@@ -14,18 +15,21 @@ import (
 
 // A standby evaluates generated columns, functional indexes and checks again for each row, in the time zone of the last event that had
 // one. A BEGIN has it only if the first statement has used it. So before any other statement on a table whose expressions may depend on
-// the zone, the capture logs an event with that of the committing session.
+// the zone, the capture logs an event with that of the committing session. No event has block_encryption_mode, so a write that
+// depends on a session's own value is left to the comparison.
 
 const (
 	// zoneStatement has no effect, and is valid in each transaction.
 	zoneStatement = "SAVEPOINT siteshift_time_zone"
-	// zoneUseQuery has no row for a missing table.
-	zoneUseQuery = `SELECT '', MAX(has_expression) AND MAX(uses_zone) FROM (
-		SELECT GENERATION_EXPRESSION <> '' has_expression, DATA_TYPE = 'timestamp' OR LOCATE('unix', GENERATION_EXPRESSION) uses_zone
-			FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?
-		UNION ALL SELECT EXPRESSION IS NOT NULL, LOCATE('unix', EXPRESSION) > 0 FROM information_schema.STATISTICS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?
-		UNION ALL SELECT TRUE, LOCATE('unix', CHECK_CLAUSE) > 0 FROM information_schema.TABLE_CONSTRAINTS JOIN information_schema.CHECK_CONSTRAINTS
+	// variableUseQuery has no row for a missing table.
+	variableUseQuery = `SELECT '', CONCAT_WS(' ', IF(MAX(expression <> '') AND MAX(is_timestamp OR LOCATE('unix', expression)), '` + zoneName + `', NULL),
+			IF(MAX(LOCATE('aes_', expression)), '` + encryptionModeName + `', NULL)) FROM (
+		SELECT GENERATION_EXPRESSION expression, DATA_TYPE = 'timestamp' is_timestamp FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?
+		UNION ALL SELECT EXPRESSION, FALSE FROM information_schema.STATISTICS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?
+		UNION ALL SELECT CHECK_CLAUSE, FALSE FROM information_schema.TABLE_CONSTRAINTS JOIN information_schema.CHECK_CONSTRAINTS
 			USING (CONSTRAINT_SCHEMA, CONSTRAINT_NAME) WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?) parts HAVING COUNT(*) > 0`
+
+	zoneName, encryptionModeName = "time_zone", "block_encryption_mode"
 )
 
 // zoneWriter appends the events of one transaction that follow its head.
@@ -36,6 +40,9 @@ type zoneWriter struct {
 	begin binlog.Event
 	// preamble has the events that precede the rows of the current statement. No other statement may separate them from those.
 	preamble []binlog.Event
+	// connectionID is that of the session. needsEncryptionCheck is set until its mode has been read, except for an annotated schema change.
+	connectionID         uint32
+	needsEncryptionCheck bool
 }
 
 // observeStatement takes each event. The server accepts no savepoint in the transaction of CREATE TABLE ... SELECT.
@@ -43,21 +50,26 @@ func (w *zoneWriter) observeStatement(event binlog.Event) {
 	query, isQuery := event.DecodeQuery()
 	switch {
 	case !isQuery && !event.IsBegin():
-	case event.HasTimeZone():
-		w.begin = nil
+		return
 	case event.IsBegin() || strings.HasPrefix(query.Text, "XA START"):
-		w.begin = event
+		w.begin, w.connectionID, w.needsEncryptionCheck = event, event.GetConnectionID(), true
 	case strings.HasPrefix(query.Text, "CREATE"):
+		w.begin, w.needsEncryptionCheck = nil, false
+	}
+	if event.HasTimeZone() {
 		w.begin = nil
 	}
 }
 
 func (w *zoneWriter) appendEvent(event binlog.Event, isLast bool) (err error) {
+	if w.needsEncryptionCheck && w.usesVariable(event, encryptionModeName) {
+		w.checkEncryptionMode()
+	}
 	if w.begin != nil && event.PrecedesRows() && !isLast {
 		w.preamble = append(w.preamble, event)
 		return nil
 	}
-	if w.needsZone() {
+	if slices.ContainsFunc(w.preamble, func(held binlog.Event) bool { return w.usesVariable(held, zoneName) }) {
 		err = w.appendZone()
 	}
 	for _, held := range w.preamble {
@@ -68,43 +80,57 @@ func (w *zoneWriter) appendEvent(event binlog.Event, isLast bool) (err error) {
 	return errors.Join(err, w.log.Append(txlog.KindEvent, isLast && err == nil, event))
 }
 
-// needsZone is true after a failure to find out. The transaction keeps the definitions of its tables from changing.
-func (w *zoneWriter) needsZone() bool {
-	for _, event := range w.preamble {
-		key := event.GetTableKey()
-		usesZone, isKnown := w.zoneUses[string(key)]
-		if key != nil && !isKnown {
-			schema, name := binlog.SplitTableKey(key)
-			found, err := w.readUnlessLocked(w.pool, func(ctx context.Context, pool *sql.DB) (map[string]string, error) {
-				return readPairs(ctx, pool, zoneUseQuery, schema, name, schema, name, schema, name)
-			})
-			if usesZone = err != nil || found[""] == "1"; len(found) > 0 {
-				w.zoneUses[string(key)] = usesZone
-			}
+// usesVariable reports whether event is the map of a table whose expressions may depend on the variable name. After a failure to find
+// out, that holds only for the time zone. The transaction keeps the definitions of its tables from changing.
+func (w *zoneWriter) usesVariable(event binlog.Event, name string) bool {
+	key := event.GetTableKey()
+	names, isKnown := w.variableUses[string(key)]
+	if key != nil && !isKnown {
+		schema, table := binlog.SplitTableKey(key)
+		found, err := w.readUnlessLocked(w.pool, func(ctx context.Context, pool *sql.DB) (map[string]string, error) {
+			return readPairs(ctx, pool, variableUseQuery, schema, table, schema, table, schema, table)
+		})
+		if err != nil {
+			return name == zoneName
 		}
-		if usesZone {
-			return true
+		if names, isKnown = found[""]; isKnown {
+			w.variableUses[string(key)] = names
 		}
 	}
-	return false
+	return strings.Contains(names, name)
 }
 
-// appendZone reads the session while that waits for its acknowledgement.
-func (w *zoneWriter) appendZone() error {
-	const name = "time_zone"
-	begin := w.begin
-	w.begin = nil
+// readVariable reads the session while that waits for its acknowledgement. After a failure, it requests a comparison and returns "".
+func (w *zoneWriter) readVariable(name string) string {
+	condition := fmt.Sprintf("PROCESSLIST_ID = %d", w.connectionID)
 	values, err := w.readUnlessLocked(w.pool, func(ctx context.Context, pool *sql.DB) (map[string]string, error) {
-		values, err := readThreadVariables(ctx, pool, fmt.Sprintf("PROCESSLIST_ID = %d", begin.GetConnectionID()), []string{name})
+		values, err := readThreadVariables(ctx, pool, condition, []string{name})
 		if err == nil && len(values) == 0 { // The session has not waited, as during an adoption.
 			err = selectGlobals(ctx, pool, []string{name}, values)
 		}
 		return values, err
 	})
 	if err != nil {
-		slog.Warn("cannot read the time zone of a transaction; the replicas will be compared", "server", w.server.Address, "error", err)
+		slog.Warn("cannot read a variable of a transaction; the replicas will be compared", "server", w.server.Address, "variable", name, "error", err)
 		w.needsComparison.Store(true)
+	}
+	return values[name]
+}
+
+func (w *zoneWriter) appendZone() error {
+	begin, zone := w.begin, w.readVariable(zoneName)
+	if w.begin = nil; zone == "" {
 		return w.ctx.Err()
 	}
-	return w.log.Append(txlog.KindEvent, false, begin.WithTimeZone(values[name], zoneStatement))
+	return w.log.Append(txlog.KindEvent, false, begin.WithTimeZone(zone, zoneStatement))
+}
+
+// checkEncryptionMode requests a comparison unless the session has the standbys' value. SET GLOBAL reaches them only at a promotion.
+func (w *zoneWriter) checkEncryptionMode() {
+	w.needsEncryptionCheck = false
+	isDefault := w.readVariable(encryptionModeName) == w.server.Defaults[encryptionModeName] && w.log.GetProperties()[globalPrefix+encryptionModeName] == ""
+	if !isDefault && !w.needsComparison.Swap(true) {
+		slog.Warn("a table's expression has used another "+encryptionModeName+" than the standbys', so they will be compared; put it under the resource's settings",
+			"server", w.server.Address, "connection_id", w.connectionID)
+	}
 }

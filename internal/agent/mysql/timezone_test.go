@@ -26,6 +26,18 @@ func TestAStandbyEvaluatesExpressionsInTheTimeZoneOfTheirSession(t *testing.T) {
 	require.Equal(t, "1", first.requireEqualValue(second, "SELECT COUNT(*) FROM shop.indexed FORCE INDEX (days) WHERE DATE(FROM_UNIXTIME(seconds)) = '1970-01-01'"))
 }
 
+func TestAWriteUnderASessionsOwnEncryptionModeReachesTheStandbyByACopy(t *testing.T) {
+	first, second := startPair(t)
+	client := first.connect("shop")
+	first.runStatements(client, `CREATE TABLE cards (id int PRIMARY KEY, secret blob AS (AES_ENCRYPT(id, 'key')) STORED); INSERT INTO cards (id) VALUES (1);
+		SET block_encryption_mode = 'aes-256-ecb'; INSERT INTO items (id) VALUES (2)`)
+	require.NoError(t, first.CheckComparisons(first.getContext()))
+	first.runStatements(client, "INSERT INTO cards (id) VALUES (2)")
+	require.ErrorContains(t, first.CheckComparisons(first.getContext()), "all tables")
+	first.runComparisons(second)
+	first.requireEqualValue(second, "SELECT HEX(secret) FROM shop.cards WHERE id = 2")
+}
+
 func TestKnownBugATransactionChangesItsTimeZoneAfterAWrite(t *testing.T) {
 	first, second := startPair(t)
 	first.runStatements(first.connect("shop"), `CREATE TABLE payments (id int PRIMARY KEY, paid timestamp, day date AS (DATE(paid)) STORED);
