@@ -8,3 +8,16 @@
 - **Cost:** One query of the dictionary for each written table after a schema change, and two of the Performance Schema for each such transaction. All commits wait for those.
 - **Left:** A transaction that changes its zone between such a write and its end, and one under `binlog_transaction_compression`, whose events the capture cannot see
   (`TestKnownBugATransactionChangesItsTimeZoneAfterAWrite`). The gate could refuse the first, which was not tried.
+
+## Other variables
+
+A model compared a stored generated column on both replicas under 17 combinations of a session variable and an expression. Each was written alone, after another write, after a `SET` inside the transaction, and by `CREATE TABLE ... SELECT`.
+
+| Variable | Result |
+|---|---|
+| `block_encryption_mode` | Differed after every `INSERT`, since no event has it. The capture now reads it for a write to a table with `AES_ENCRYPT` or `AES_DECRYPT` in an expression, and requests a comparison unless it is the standbys' value (`TestAWriteUnderASessionsOwnEncryptionModeReachesTheStandbyByACopy`). |
+| `sql_mode`, `lc_time_names` | Differ only if they change after the transaction's first write, whose values its `BEGIN` has. Open. |
+| `collation_connection`, `default_collation_for_utf8mb4` | Equal |
+
+An application that keeps writing such a table under its own encryption mode causes copy after copy, until the mode is under `settings`, as the agent's log says. Replaying it would restart the applier twice for each transaction.
+For the open cases, the gate could send a `SAVEPOINT` after the `SET`, whose event has the new values. That was not tried.

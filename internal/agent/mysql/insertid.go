@@ -21,8 +21,8 @@ const (
 	// maxOwnKeyCacheSize bounds the entries for temporary tables.
 	maxOwnKeyCacheSize = 100_000
 	// ownKeyQuery also selects a table whose key repairKey has yet to add. With the server's own setting, the application expects the numbers.
-	ownKeyQuery = `SELECT COALESCE(MAX(EXTRA LIKE '%auto_increment%' AND COLUMN_COMMENT = ?) OR NOT MAX(EXTRA LIKE '%auto_increment%' OR COLUMN_KEY = 'PRI'), FALSE)
-			AND NOT @@global.sql_generate_invisible_primary_key
+	ownKeyQuery = `SELECT COALESCE(MAX(EXTRA = 'auto_increment INVISIBLE' AND COLUMN_NAME = 'my_row_id' AND COLUMN_COMMENT = ?)
+			OR NOT MAX(EXTRA LIKE '%auto_increment%' OR COLUMN_KEY = 'PRI'), FALSE) AND NOT @@global.sql_generate_invisible_primary_key
 		FROM information_schema.COLUMNS JOIN information_schema.TABLES USING (TABLE_SCHEMA, TABLE_NAME) WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? AND TABLE_TYPE = 'BASE TABLE'`
 )
 

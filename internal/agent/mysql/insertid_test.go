@@ -48,8 +48,8 @@ func TestTheAgentsKeyDoesNotReplaceLastInsertID(t *testing.T) {
 	}
 
 	first.runStatements(client, "CREATE VIEW order_view AS SELECT * FROM orders")
-	first.runStatements(client, "ALTER TABLE tags2 DROP my_row_id, ADD id serial, AUTO_INCREMENT = 500")
-	for _, table := range []string{"order_view", "tags2"} {
+	first.runStatements(client, "ALTER TABLE tags2 DROP my_row_id, ADD id serial, AUTO_INCREMENT = 500; ALTER TABLE tags0 ALTER my_row_id SET VISIBLE")
+	for _, table := range []string{"order_view", "tags2", "tags0"} {
 		id := insertRow("INSERT INTO " + table + " VALUES ()")
 		require.NotZero(t, id)
 		require.Equal(t, fmt.Sprint(id), selectValue(t, client, "SELECT LAST_INSERT_ID()"), "the application's own number")
