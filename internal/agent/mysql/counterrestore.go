@@ -46,12 +46,12 @@ func (s *server) raiseCounters(ctx context.Context, tables []string, expected ma
 	return errors.Join(err, s.runUnlogged(ctx, statements...))
 }
 
-// selectLowCounters returns those of tables that exist, and whose counter is below that in expected.
+// selectLowCounters returns those of tables that exist, and whose counter is below that in expected. An unused counter is 1.
 func (s *server) selectLowCounters(ctx context.Context, tables []string, expected map[string]string) (selected []string, err error) {
 	counters, err := readCounters(ctx, s.admin, tables)
 	for table, text := range counters {
 		actual, actualErr := strconv.ParseUint(text, 10, 64)
-		if counter, _ := strconv.ParseUint(expected[table], 10, 64); actualErr == nil && counter > actual {
+		if counter, _ := strconv.ParseUint(expected[table], 10, 64); actualErr == nil && counter > max(actual, 1) {
 			selected = append(selected, table)
 		}
 	}
