@@ -162,7 +162,7 @@ func (c *change) checkBegunBatches(plan domain.Plan) error {
 	return nil
 }
 
-// CheckInventoryChange names each resource that next would take out of a batch that has begun, so that no
+// CheckInventoryChange names each member that next would take out of a batch that has begun, so that no
 // rollback would return it.
 func (m Machine) CheckInventoryChange(site SiteState, next *inventory.Inventory) (problems []string) {
 	before, after := m.beginChange(site, Observation{}), Machine{Inventory: next}.beginChange(site, Observation{})
@@ -179,6 +179,11 @@ func (m Machine) CheckInventoryChange(site SiteState, next *inventory.Inventory)
 		for _, resource := range before.listBatchResources(name) {
 			if _, found := next.FindResource(resource); found && !slices.Contains(kept, resource) {
 				problems = append(problems, fmt.Sprintf("resource %q would leave batch %q, which has begun; keep its graph_nodes, or roll that batch back first", resource, name))
+			}
+		}
+		for _, member := range m.listRoutedServices(site.Migration.Plan, name) {
+			if service, _ := next.FindService(member); service.RunsAtBothSites && !site.Migration.hasFinalizedBatch(name) {
+				problems = append(problems, fmt.Sprintf("runs_at_both_sites would take service %q out of batch %q, which has begun; roll that batch back or finalize it first", member, name))
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 )
 
 func TestApplyRejectsInvalidPlans(t *testing.T) {
@@ -75,4 +77,16 @@ func TestInventoryChangeKeepsTheResourcesOfABegunBatch(t *testing.T) {
 	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
 	require.Empty(t, home.machine.CheckInventoryChange(home.state, buildInventory()))
 	require.Len(t, home.machine.CheckInventoryChange(home.state, next), 1)
+}
+
+func TestAServiceOfABegunBatchCannotStartToRunAtBothSites(t *testing.T) {
+	c, next := startCluster(t, 1), buildInventory()
+	next.Services[slices.IndexFunc(next.Services, func(service inventory.Service) bool { return service.Name == "checkout" })].RunsAtBothSites = true
+	listProblems := func() []string { return c.sites[north].machine.CheckInventoryChange(c.sites[north].state, next) }
+	require.Empty(t, listProblems())
+	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
+	require.Len(t, listProblems(), 1)
+	require.Contains(t, listProblems()[0], `service "checkout" out of batch "shop"`)
+	c.requireOutcome(api.CommandDone, finalizeShopCommand)
+	require.Empty(t, listProblems())
 }
