@@ -222,3 +222,13 @@ func TestFinalizeNeedsTheNameOfEachUnmanagedMember(t *testing.T) {
 	command.MovedMembers[2] = "billing-mysql"
 	c.requireOutcome(api.CommandDone, command)
 }
+
+func TestARehearsalAttachesOnlyToOneOfItsDuration(t *testing.T) {
+	c := startCluster(t, 1).moveAllBatches()
+	running := api.Command{Kind: api.CommandRehearse, Duration: 8 * time.Second}
+	c.submitCommand(north, running)
+	c.runFor(time.Second)
+	result := c.requireOutcome(api.CommandDeclined, api.Command{Kind: api.CommandRehearse, Duration: time.Hour})
+	require.Equal(t, "`siteshift rehearse --duration 8s` is running", result.Reason)
+	c.requireOutcome(api.CommandDone, running)
+}

@@ -331,7 +331,7 @@ func (c *change) attachCommand(command api.Command, isEquivalent func(running ap
 	for _, running := range c.state.listRunning() {
 		other := running.Command
 		hasSameOptions := other.DryRun == command.DryRun && other.SkipAnalysis == command.SkipAnalysis && other.TerminateSessions == command.TerminateSessions &&
-			other.OverridesFreeze == command.OverridesFreeze && other.ThrottlesWrites == command.ThrottlesWrites
+			other.OverridesFreeze == command.OverridesFreeze && other.ThrottlesWrites == command.ThrottlesWrites && other.Duration == command.Duration
 		if other.Kind == command.Kind && hasSameOptions && isEquivalent(other) {
 			running.AttachedIDs = keepLast(append(running.AttachedIDs, command.ID), maxAttachedIDs)
 			c.logEvent(running, "received %s again", describeCommand(command)).Attribution = command.Attribution
