@@ -61,7 +61,7 @@ func (c *change) stepPreflight(operation *Operation) {
 		c.warnAboutUntestedOperations(operation)
 		c.startCutover(operation, c.Inventory.TargetSite)
 	default:
-		c.finishOperation(operation, api.CommandDone, "the dry run found no blocker")
+		c.finishDryRun(operation)
 	}
 }
 

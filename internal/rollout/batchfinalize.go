@@ -113,7 +113,7 @@ func (c *change) stepBatchFence(operation *Operation) {
 	case !c.waitForFence(operation), c.declineOnBatchBlockers(operation), c.stopOnRestriction(operation):
 	case c.declineOnSourceDependence(operation, []string{name}, c.listRoutedServices(c.state.Plan, name)):
 	case operation.Command.DryRun:
-		c.finishOperation(operation, api.CommandDone, "the dry run found no blocker")
+		c.finishDryRun(operation)
 	default:
 		c.markBatchFinalized(name)
 		operation.HasEffect, operation.RoutedVersion, operation.Result.OwnershipDuration = true, c.getNextVersion(), 0

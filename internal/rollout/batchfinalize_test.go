@@ -157,3 +157,16 @@ func TestRandomBatchFinalizationsAreSafeAndConverge(t *testing.T) {
 	require.Greater(t, finalizedCount, *scheduleCount/100)
 	require.Less(t, finalizedCount, *scheduleCount/10)
 }
+
+func TestTheDryRunOfABatchFinalizeIsDeclinedAfterAFailedAnalysis(t *testing.T) {
+	// Without an instance at the source site, the failed analysis leaves the batch at weight 100.
+	for sourceInstanceCount, expected := range []api.CommandOutcome{api.CommandIncomplete, api.CommandAborted} {
+		c := startClusterAt(t, 20)
+		c.instanceCounts[north], c.trafficPerTick.Target.ErrorCount = sourceInstanceCount, 3
+		c.requireOutcome(expected, buildAdvance("shop", 100))
+		c.trafficPerTick.Target.ErrorCount = 0
+		dryRun := finalizeShopCommand
+		dryRun.DryRun = true
+		require.Equal(t, c.requireOutcome(api.CommandDeclined, dryRun).Reason, c.requireOutcome(api.CommandDeclined, finalizeShopCommand).Reason)
+	}
+}

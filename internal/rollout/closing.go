@@ -264,7 +264,7 @@ func (c *change) stepFence(operation *Operation) {
 	switch {
 	case !c.waitForFence(operation), c.declineOnClosingBlockers(operation), c.stopOnRestriction(operation), c.declineOnAnySourceDependence(operation):
 	case operation.Command.DryRun:
-		c.finishOperation(operation, api.CommandDone, "the dry run found no blocker")
+		c.finishDryRun(operation)
 	default:
 		c.state.IsFinalized, operation.RoutedVersion = true, c.getNextVersion()
 		c.logEvent(operation, "finalized the migration; site %s receives no further writes", c.Inventory.SourceSite)

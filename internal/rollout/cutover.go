@@ -40,6 +40,9 @@ func (c *change) stepCutover(operation *Operation) {
 		c.startUndo(operation, divergence)
 		return
 	}
+	if c.undoRestrictedWait(operation) {
+		return
+	}
 	for index := range operation.Transfers {
 		if failure := c.findForwardFailure(operation, &operation.Transfers[index]); failure != "" {
 			if command.DryRun {
@@ -70,7 +73,7 @@ func (c *change) stepCutover(operation *Operation) {
 		c.releaseJobs(command.Batch)
 		c.enterPhase(operation, PhaseRouting)
 	case command.DryRun:
-		c.finishOperation(operation, api.CommandDone, "the dry run found no blocker")
+		c.finishDryRun(operation)
 	default:
 		c.finishOperation(operation, api.CommandDone, fmt.Sprintf("site %s owns %s", command.Site, command.Resource))
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 )
 
@@ -34,8 +35,61 @@ func TestFreezeDeclinesEveryStepForwardAndDelaysNoReturn(t *testing.T) {
 	requireFrozen(buildAdvance("shop", 5))
 	dryRun := buildAdvance("shop", fullWeight)
 	dryRun.DryRun = true
-	require.Contains(t, c.requireOutcome(api.CommandDone, dryRun).Warnings, "the command would be declined now, because a freeze lasts from 2001-09-09 through 2001-09-09")
+	require.Equal(t, "no step starts while a freeze lasts from 2001-09-09 through 2001-09-09; the dry run found no other blocker",
+		c.requireOutcome(api.CommandDeclined, dryRun).Reason)
 	c.requireShop(api.BatchPending, 0, north)
+}
+
+var restrictionsByReason = map[string]func(c *modelCluster){
+	"a freeze lasts": (*modelCluster).freezeToday,
+	pausedReason:     func(c *modelCluster) { c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandPause}) },
+}
+
+func TestADryRunIsDeclinedByARestrictionAfterItsOtherChecks(t *testing.T) {
+	for reason, applyRestriction := range restrictionsByReason {
+		c := startCluster(t, 1)
+		requireDryRun := func(expected api.CommandOutcome, command api.Command) string {
+			command.DryRun = true
+			return c.requireOutcome(expected, command).Reason
+		}
+		applyRestriction(c)
+		for _, command := range []api.Command{buildAdvance("shop", 5), buildAdvance("shop", 100), {Kind: api.CommandHandoff, Resource: "orders", Site: ridge}} {
+			require.Contains(t, requireDryRun(api.CommandDeclined, command), reason)
+		}
+		if reason != pausedReason {
+			requireDryRun(api.CommandDone, api.Command{Kind: api.CommandAdvance, Batch: "shop", OverridesFreeze: true, Attribution: api.Attribution{Reason: "INC-7"}})
+		}
+		c.instanceCounts[ridge] = 0
+		require.Contains(t, requireDryRun(api.CommandDeclined, buildAdvance("shop", 5)), "0 healthy instances")
+
+		c = startCluster(t, 1).moveAllBatches()
+		applyRestriction(c)
+		require.Contains(t, requireDryRun(api.CommandDeclined, finalizeShopCommand), reason)
+		require.Contains(t, requireDryRun(api.CommandDeclined, finalizeCommand), reason)
+		requireDryRun(api.CommandDone, buildRollback("shop", 0))
+	}
+}
+
+func TestARestrictionEndsTheWaitOfACutoverForATransaction(t *testing.T) {
+	for reason, applyRestriction := range restrictionsByReason {
+		for _, command := range []api.Command{buildAdvance("shop", fullWeight), {Kind: api.CommandHandoff, Resource: "orders", Site: ridge}} {
+			c, expectedOutcome := startClusterAt(t, 5), api.CommandDeclined
+			expectedWeight := domain.Weight(5)
+			if command.Kind == api.CommandAdvance {
+				expectedOutcome, expectedWeight = api.CommandAborted, 20
+			}
+			c.hasLongTransaction, command.TransactionTimeout = true, new(time.Hour)
+			commandID := c.submitCommand(north, command)
+			c.runFor(5 * time.Minute)
+			applyRestriction(c)
+			c.runFor(time.Minute)
+			c.hasLongTransaction = false
+			result := c.waitForResult(commandID)
+			require.Equal(t, expectedOutcome, result.Outcome, result.Reason)
+			require.Contains(t, result.Reason, reason)
+			c.requireShop(api.BatchShifting, expectedWeight, north)
+		}
+	}
 }
 
 func TestAdvanceStopsWhenItsWindowClosesAndAFailedAnalysisStillRollsBack(t *testing.T) {
