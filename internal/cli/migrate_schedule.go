@@ -9,6 +9,8 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 )
 
+const maxUnstartedNameCount = 8
+
 // migrationSchedule starts each batch once the earlier ones that conflict with it have moved.
 type migrationSchedule struct {
 	batches         []api.BatchStatus
@@ -80,6 +82,9 @@ func (s *migrationSchedule) runAdvances(advance advanceFunc) (migrateReport, err
 			}()
 		}
 		if runningCount == 0 {
+			if len(s.waitingIndexes) > 0 {
+				failures = append(failures, s.describeUnstartedBatches())
+			}
 			return migration, migration.classifyFailure(errors.Join(failures...))
 		}
 		completed := <-completions
@@ -90,4 +95,13 @@ func (s *migrationSchedule) runAdvances(advance advanceFunc) (migrateReport, err
 			failures = append(failures, fmt.Errorf("batch %s: %w", s.batches[completed.index].Name, completed.err))
 		}
 	}
+}
+
+// describeUnstartedBatches follows a failure or an interrupt. Only the advances run in the cluster, and not this schedule.
+func (s *migrationSchedule) describeUnstartedBatches() error {
+	var names []string
+	for _, index := range s.waitingIndexes {
+		names = append(names, s.batches[index].Name)
+	}
+	return fmt.Errorf("the remaining batches do not start until you repeat `siteshift migrate`: %s", domain.JoinNames(names, maxUnstartedNameCount))
 }

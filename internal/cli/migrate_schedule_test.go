@@ -42,3 +42,15 @@ func TestParallelMigrationKeepsTheOrderOfConflictsAndStartsNothingAfterAFailure(
 		})
 	}
 }
+
+func TestAnInterruptedMigrationNamesTheBatchesThatDoNotStart(t *testing.T) {
+	detach := func(int, []string, bool) (*commandReport, error) {
+		return &commandReport{}, withExitCode(exitIncomplete, errors.New("detached"))
+	}
+	batches := []api.BatchStatus{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+	_, err := newMigrationSchedule(batches, 1).runAdvances(detach)
+	require.EqualError(t, err, "batch a: detached\nthe remaining batches do not start until you repeat `siteshift migrate`: b, c")
+	require.Equal(t, exitIncomplete, getExitCode(err, exitError))
+	_, err = newMigrationSchedule(batches[:1], 1).runAdvances(detach)
+	require.EqualError(t, err, "batch a: detached")
+}
