@@ -28,5 +28,5 @@ func summarizeUnadopted(resource *api.ResourceStatus) {
 		}
 	}
 	resource.Blockers = append(resource.Blockers,
-		fmt.Sprintf("is %s, so the proxies do not serve it; see `siteshift adopt %s --dry-run`", state.Describe(), resource.Name))
+		fmt.Sprintf("is %s, so siteshift cannot move it or fail it over, but the proxies and agents still carry their clients' sessions; see `siteshift adopt %s --dry-run`", state.Describe(), resource.Name))
 }
