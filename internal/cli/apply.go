@@ -25,7 +25,7 @@ func newApplyCommand(output *printer) *cobra.Command {
 		Short: "Check a plan against the inventory and make it the current plan",
 		Args:  cobra.ExactArgs(1),
 		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, arguments []string) (report, error) {
-			plan, err := readPlanFile[domain.Plan](arguments[0])
+			plan, err := readPlanFile[domain.Plan](arguments[0], false)
 			if err != nil {
 				return nil, err
 			}
@@ -34,8 +34,8 @@ func newApplyCommand(output *printer) *cobra.Command {
 	}
 }
 
-// readPlanFile ignores the fields that P lacks, such as those with which the planner explains its plan.
-func readPlanFile[P any](path string) (*P, error) {
+// readPlanFile ignores the fields that P lacks, such as those with which the planner explains its plan, unless isStrict is set.
+func readPlanFile[P any](path string, isStrict bool) (*P, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -51,7 +51,14 @@ func readPlanFile[P any](path string) (*P, error) {
 		return nil, fmt.Errorf("%s: the file is compressed or not UTF-8, expected a plan in JSON", path)
 	}
 	var plan P
-	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\uFEFF")), &plan); err != nil {
+	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
+	// Unlike a Decoder, Unmarshal refuses what follows the first value.
+	if err = json.Unmarshal(content, &plan); err == nil && isStrict {
+		decoder := json.NewDecoder(bytes.NewReader(content))
+		decoder.DisallowUnknownFields()
+		err = decoder.Decode(new(P))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s: expected a plan in JSON: %w", path, err)
 	}
 	return &plan, nil

@@ -24,6 +24,7 @@ func TestPlanningCommands(t *testing.T) {
 		"dates.yaml": []byte("planning: {data_sizes: {orders-db: 0, catalog-db: 0}, owners: {=team: [shop]}, " +
 			"calendar: {start: 2127-01-06, deadline: 2127-01-01}}"),
 		"twice.json": []byte(`{"batches": [{"name": "a"}, {"name": "a"}]}`),
+		"typo.json":  []byte(`{"batches": [{"name": "a", "members": ["shop"]}], "afinity": []}`),
 		"typo.yaml":  []byte("planning:\n  pined: [web]\n"), "size.yaml": []byte("planning: {max_batch_bytes: much}"),
 	} {
 		require.NoError(t, os.WriteFile(path, content, 0o644))
@@ -47,6 +48,7 @@ func TestPlanningCommands(t *testing.T) {
 		{[]string{"plan", "evaluate", "edited.json", "traces", "--weight", "a=100"}, exitDone, "web GET /: mean +40 ms"},
 		{[]string{"plan", "evaluate", "edited.json", "traces"}, exitDone, "batch a has 2 members, but max_batch_size is 1"},
 		{[]string{"plan", "evaluate", "twice.json", "traces"}, exitError, `twice.json: the name of batch 2 is "a"`},
+		{[]string{"plan", "evaluate", "typo.json", "traces"}, exitError, `typo.json: expected a plan in JSON: json: unknown field "afinity"`},
 		{[]string{"plan", "why", "plan.json", "shop", "orders-db", "traces"}, exitDone, "would add 270 ms"},
 		{[]string{"plan", "traces", "--previous", "plan.json", "--keep-through", "web", "--output", "next.json"}, exitDone, "2. web: web"},
 		{[]string{"plan", "diff", "plan.json", "next.json", "--json"}, exitDone, "{}"},

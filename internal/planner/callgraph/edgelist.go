@@ -15,6 +15,9 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 )
@@ -119,6 +122,42 @@ func parseCount(values map[string]string, column string, limit int64) (int64, er
 	return int64(count), nil
 }
 
+// unifyListedNames respells each listed name that differs only in letter case or Unicode form from one of the traces, of the
+// inventory or of an earlier row. Names that the traces or the inventory tell apart stay distinct.
+func (b *Builder) unifyListedNames(graph *Graph, inv *inventory.Inventory) {
+	if len(b.listedEdges) == 0 {
+		return
+	}
+	folder, isKnown, spellings := cases.Fold(), map[string]bool{}, map[string]string{}
+	addName := func(name string) (firstSpelling string) {
+		key := norm.NFC.String(folder.String(name))
+		spellings[key] = cmp.Or(spellings[key], name)
+		return spellings[key]
+	}
+	var knownNames []string
+	for _, node := range graph.Nodes {
+		knownNames = append(knownNames, node.Name)
+	}
+	for _, service := range inv.Services {
+		knownNames = append(knownNames, service.Name)
+	}
+	for _, resource := range inv.Resources {
+		knownNames = append(append(knownNames, resource.Name), resource.GraphNodes...)
+	}
+	for _, name := range knownNames {
+		isKnown[name] = true
+		addName(name)
+	}
+	for index := range b.listedEdges {
+		for _, name := range []*string{&b.listedEdges[index].caller, &b.listedEdges[index].callee} {
+			if spelling := addName(*name); spelling != *name && !isKnown[*name] {
+				graph.Anomalies["names in an edge list that differ from another only in letter case or Unicode form (merged)"]++
+				*name = spelling
+			}
+		}
+	}
+}
+
 // addListedNodes adds the nodes that only edge lists name, and returns the index of every node.
 func (b *Builder) addListedNodes(graph *Graph, inv *inventory.Inventory) map[string]int32 {
 	indexes, kinds := map[string]int32{}, map[string]NodeKind{}
@@ -170,6 +209,7 @@ func (b *Builder) mergeListedEdges(graph *Graph) (merged []listedEdge) {
 // addListedRoutes makes each listed edge a route of sequential calls. By default their number is the
 // edge's calls for each call that the caller receives.
 func (b *Builder) addListedRoutes(graph *Graph, inv *inventory.Inventory) {
+	b.unifyListedNames(graph, inv)
 	indexes, edges, receivedCounts := b.addListedNodes(graph, inv), b.mergeListedEdges(graph), map[string]int64{}
 	for _, edge := range graph.Edges {
 		receivedCounts[edge.To] += edge.CallCount

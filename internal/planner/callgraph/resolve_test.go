@@ -84,10 +84,16 @@ func TestDeclaredRoutesAreNotMerged(t *testing.T) {
 	assert.Equal(t, []string{"GET /report/1", "GET /report/2/{id}", "GET /report/{id}"}, operations)
 }
 
+func TestEdgeListMergesOnlyTheSpellingsThatTheInventoryDoesNotTellApart(t *testing.T) {
+	_, edges := importWithInventory(t, "services: [{name: web}, {name: Web}]", "caller,callee,calls\nweb,caf\u00e9,1\nweb,Cafe\u0301,2\nWeb,caf\u00e9,4\n")
+	assert.ElementsMatch(t, []string{"web>caf\u00e9:service 3/3", "Web>caf\u00e9:service 4/4"}, edges)
+}
+
 func TestEdgeListAddsTheEdgesThatTracesLack(t *testing.T) {
 	traces := encodeSpans(t, "1 - a server 100 200\n2 1 a client 110 111 peer.service=b")
 	for _, list := range []string{
 		"caller,callee,calls\na,b,7\nb,orders,3\n",
+		"caller,callee,calls\nA,B,1.2E+03\nB,Orders,2\nb,orders,1\n",
 		"\uFEFFDependencies\r\n\r\nCalls; Callee ;Caller\r\n7;b;a\r\n;;\r\n2;\"orders\";b\r\n1;orders;b",
 	} {
 		graph, edges := importWithInventory(t, "resources: [{name: orders}]", list, traces)
