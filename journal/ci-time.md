@@ -91,3 +91,24 @@ The idle CPU time is within the noise. Labs that a released executable starts ga
 | The slack for agents and proxies | No gain was visible in one run |
 | 8 instead of 32 processors for an agent | 5,240 and 5,300 switches against 5,090 and 5,260, idle. A first comparison had shown a gain, but had compared restarted agents with others. |
 | A cheaper start | It is mostly copies, 10 to 20 s on five cores. The largest part, zstd, is about 15% of the agents' time and 5% of the whole. |
+
+## Fewer labs where the host takes the cores
+
+Seven lab tests failed in a run on a virtual machine with 32 cores whose host took up to half of their time ([C33](bugs/C33-labs-fail-on-a-host-with-steal-time.md)). The slots counted cores that were not there.
+
+| Load on that machine, once each | Work done, in cores | Steal time |
+|---|---|---|
+| 8 busy loops | 8.0 | 0% |
+| 16 busy loops | 15.5 | 2% |
+| 32 busy loops | 25.0 | 22% |
+| Processes that wake each other, on every core | 16.3 | 39% |
+
+So steal time rises with the demand, and fewer labs get nearly the same work done. Three rules now decide whether a lab starts. No test's limit changed, and no rule's gain was measured alone.
+
+| Rule | Why |
+|---|---|
+| A slot for every 3 cores. A minimal lab takes one, and any other three. | Most failed labs were large ones, which have three times the processes |
+| The share of the demand that was stolen since boot removes slots, up to 40% of them | A sample cannot decide that: a lab starts quietly and adds its load later. The bound keeps the run within its 90 minutes. |
+| Beside other labs, one starts only after a second in which the cores were over 40% idle | Compilers and linkers hold no slot |
+
+That machine had seven slots: two large labs and a minimal one, where six large ones had been possible. A failed test now prints the idle and steal time of its run.

@@ -56,6 +56,24 @@ The check now tells a lost or doubled write from one that failed in flight. One 
 
 So it is not the handoff that closes the sessions, but a failover without a fault. Why the primary could not renew its lease while it still sent statuses was not found. In runs 1 and 2 the benchmark's own process also ran out of descriptors at the end.
 
+## Against 8fd8432b
+
+Two series of three alternating runs, with 16 databases and one cycle, each on 32 cores of its own with almost no steal time. No run lost or doubled a row.
+
+| | 8fd8432b, first series | 528801f4 | 8fd8432b, second series | 6677300d |
+|---|---|---|---|---|
+| Runs that passed | 1 | 0 | 0 | 1 |
+| Failed operations | 1,000, 0, 1,000 | 1,000, 1,000, 52 | 1,000 each | 60, 119, 0 |
+| Log lines "starting an election" | not counted | not counted | 29, 45, 31 | 0, 0, 1 |
+| Slowest write of the cutover, s | 1.1, 1.1, 1.2 | undone, 1.8, 3.5 | 1.4, 1.7, 0.9 | 1.5, **7.9**, 1.7 |
+| Of the rollback, s | 1.1, 1.6, 1.4 | none, **5.6, 5.2** | 1.6, 1.4, 1.7 | 1.1, 1.7, 1.9 |
+| Ownership in the cutover, s | 13.9, 11.1, 13.1 | none, 9.8, 8.3 | 12.6, 12.0, 11.9 | 8.3, 11.1, 9.4 |
+| In the rollback, s | 8.3, 9.0, 9.7 | none, 7.5, 7.1 | 8.9, 8.9, 8.9 | 7.8, 8.0, 10.5 |
+
+The first series showed a regression ([T61](bugs/T61-a-saturated-new-primary-was-deposed-after-one-second.md)). After its fix no election closed the sessions. Why the slow rollbacks ended too is not known.
+The median write of a cutover is still twice that of 8fd8432b (78 to 271 ms against 42 to 47), perhaps because the unpaced logins at the target share the source's cores here.
+The remaining failures were 55 requests that waited 4.8 s, in the last phase of one run, and sessions that were closed for a silent proxy in another.
+
 ## Open
 
 - The first run logged 417 replies that were not proved to be saved. The second logged 31 elections for missed leases, which suggests that the shared cores starved the agents. Neither log was kept.

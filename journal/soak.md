@@ -114,3 +114,6 @@ History files grow with the square of the number of epochs, since each lists its
 
 No hour has been run since these changes. A run of 11 minutes had 408 handoffs, 11 faults and no violation, and passed those three comparisons. It failed three others, all of ridge's control nodes: 183 to 194 descriptors,
 513 to 538 goroutines, and a heap goal of 90 to 102 MiB. The cause was not examined. In the hour, with 57 samples to a third in place of 11, those rose by at most 3, 6 and 4.
+
+A run of bf67703f on four cores that lost 30 to 45% of their time to the hypervisor ended after 74 cycles, 890 handoffs and 25 faults, at a cutover that aborted. It had no wrong answer in 146,145 acknowledged writes,
+but 1,114 errors and 2,664 slow answers away from a fault, and it failed three comparisons: one replica's history files, and a descriptor and a goroutine count of two proxies. It says little about growth, and was not examined.

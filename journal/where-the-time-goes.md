@@ -190,3 +190,20 @@ The stall is no worse. **The highest rate of reads is probably 5 to 10% lower,**
 
 Question: do the 5 s of a cutover hold through a power loss, a killed control leader and a slow host, now that a lapsed lease starts no election and a batch retries a member alone?
 One machine cannot cut the power of one host, or give it cores and a disk of its own. A tenth of the size is the smallest estate with several databases of a batch on each host.
+
+One run of 229648ab, with five rollbacks of the checkout's batch, on the 29 machines of the runs above. The hosts lost 13 to 22% of their time, and the worst 45% during the moves. Faults fell at fixed times, not at a phase.
+
+| Fault | When | Longest probe | Elections |
+|---|---|---|---|
+| Power loss of a data host at north, 8 s | At the end of a cutover | 2.2 s | 3 |
+| North's control leader killed | During a rollback, which ended in 3.0 s | 0.4 s | 0 |
+| 32 busy loops on a data host at ridge, 35 s | Through a rollback and a cutover | **5.4 s** | 7, all of primaries that were still heard |
+| Power loss of a data host at ridge, 8 s | Between a cutover and its rollback | 2.5 s | 5 |
+
+All 8 cutovers and 5 rollbacks were done at the first try, in 2.5 to 5.7 s. No answer was wrong in 2.3 million requests, and no database went over 4.1 s without an acknowledged write. So the answer is yes for the cutovers,
+at a tenth and in one run. A probe on the slow host still waited over 5 s (T38).
+
+During the moves 2,516 of 1,145,247 requests failed, 27 of them away from a fault. **28,553 failed before the first fault,** during the adoption, when hosts lost up to 66%.
+Most were of one database whose pools were too small for such hosts (bugs/T36). The agents still could not raise their priority.
+
+An earlier run on the same machines ended before its faults began, by a mistake in its script. Its 8 cutovers and 5 rollbacks were done too, with no wrong answer in 2.5 million requests.
