@@ -22,3 +22,9 @@ Nine copies of the first test on three cores beside three busy loops passed with
 so each ends when all do: after 10 to 12 s on three idle cores, and 29 to 30 s beside three busy loops and the other bulk tests, against a timeout of 30 s.
 That run also failed `TestALargeAbandonedPipelineDoesNotStart/after_a_handoff` once: the former primary's gate was silent for 1 s, so the proxy closed the test's last session, as designed.
 Such stalls fit the 5.3 s of `TestHeldRequestTimesOutAtTheGate`, which has not been repeated.
+
+## A starved gate
+
+One of three runs of `bench/fleet` on saturated cores closed 80 single statements as those of silent proxies. Its logs were not kept. Each proxy had one session there, so counting for each connection ([H153](H153-sessions-on-a-dead-connection.md))
+differs only if a replacement connection answered sooner. Either the proxies or the gate's event loop may have stalled for 2 s. The gate now omits an interval in which input or frames wait for its own loop
+(`TestAnEchoThatTheGateHasNotReadIsNoSilence`). Whether that ends these failures was not measured. A proxy that does not run for 2 s still loses its requests, as the manual says.

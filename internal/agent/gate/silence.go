@@ -24,7 +24,10 @@ func startSilence(multiplexer *eventloop.Multiplexer) silence {
 // addSweep allows for a heartbeat or an echo that waits behind the sessions' data on a slow path. connection may be nil.
 func (s silence) addSweep(connection *proxyConnection) silence {
 	if connection == nil || connection.multiplexer.GetReceiveCount() == s.receiveCount {
-		s.sweepCount++
+		// A starved gate must not take its own delay for the proxy's. The first sweeps skip that system call.
+		if connection == nil || s.sweepCount < 2 || !connection.multiplexer.IsBehind() {
+			s.sweepCount++
+		}
 		return s
 	}
 	if connection.isStale() {

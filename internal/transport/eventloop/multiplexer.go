@@ -190,6 +190,14 @@ func (m *Multiplexer) CountStreams() int {
 // GetReceiveCount returns a number that grows whenever input arrives.
 func (m *Multiplexer) GetReceiveCount() uint64 { return m.receiveCount.Load() }
 
+// IsBehind reports whether input or frames wait for this side's event loop.
+func (m *Multiplexer) IsBehind() (isBehind bool) {
+	_ = rawsocket.Control(m.socket, func(descriptor int) { isBehind = rawsocket.HasEvent(descriptor, unix.POLLIN) }) // A closed socket has no input.
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return isBehind || m.isScheduled
+}
+
 // SendKeepalive tells the peer that its output arrives. It is an empty credit, which every version accepts.
 func (m *Multiplexer) SendKeepalive() { m.sendFrame(frameCredit, 0, 0, nil) }
 
