@@ -12,4 +12,7 @@
 **Open, and no fix is possible:** the time until the next check. Damage can follow any read, and an election cannot read 2 TB within its seconds. A zeroed page passes PostgreSQL's own checks
 (`TestAPageThatIsZeroedAfterAPassGivesNoWrongAnswer`). Shorter pauses only narrow that time.
 
-**Open, with fixes left to try:** MySQL's pages; a missing segment of `pg_xact`, which fails its readers; an abort that has turned into a commit; and `pg_multixact`.
+**MySQL.** InnoDB checks each page that it reads. On a stock 8.4.2, a changed byte and a zeroed leaf page each ended the server at the first read, with no wrong result, in one trial each.
+So a promoted replica with such a page costs another failover.
+
+**Open, with fixes left to try:** a periodic pass over MySQL's pages; a missing segment of `pg_xact`, which fails its readers; an abort that has turned into a commit; and `pg_multixact`.

@@ -67,7 +67,7 @@ func TestEachReplicaNumbersTheRowsOfALargeTableAlike(t *testing.T) {
 
 func TestATableThatLosesItsAutoIncrementColumnOrHasPartitionsGetsAUniqueKey(t *testing.T) {
 	first, second := startPair(t)
-	first.createUnorderedTable("unordered")
+	first.createUnorderedTable("unordered", second)
 	first.runStatements(first.connectDirectly(), `ALTER TABLE unordered DROP old; DO (SELECT COUNT(*) FROM unordered);
 		CREATE TABLE visits (Day date NOT NULL, shop int NOT NULL, name text) PARTITION BY RANGE (YEAR(day)) SUBPARTITION BY KEY (shop) SUBPARTITIONS 2
 			(PARTITION every VALUES LESS THAN MAXVALUE); DO (SELECT COUNT(*) FROM visits)`)

@@ -13,12 +13,13 @@ import (
 
 // createUnorderedTable leaves the rows a and b in that order on the primary, and in the other one on a standby. Its AUTO_INCREMENT
 // column keeps the table from getting a key.
-func (r *testReplica) createUnorderedTable(name string) {
+func (r *testReplica) createUnorderedTable(name string, standby *testReplica) {
 	early, late := r.connectDirectly(), r.connectDirectly()
 	r.runStatements(early, fmt.Sprintf(`CREATE TABLE %[1]s (name text, shout text AS (UPPER(name)) STORED, added timestamp(6) DEFAULT NOW(6) INVISIBLE, ratio float DEFAULT (PI()),
 		old int AUTO_INCREMENT, KEY (old));
 		BEGIN; INSERT INTO %[1]s (name) VALUES ('a')`, name))
 	r.runStatements(late, "INSERT INTO "+name+" (name) VALUES ('b')")
+	standby.awaitReplay(r) // Its workers could otherwise insert both rows at once.
 	r.runStatements(early, "COMMIT")
 }
 
@@ -27,7 +28,7 @@ func TestRowsWithoutAKeyKeepTheirNumbersAtAnImmediateFailover(t *testing.T) {
 	const columns = "GROUP_CONCAT(CONCAT_WS(' ', name, shout, added, ratio + 0e0) ORDER BY name)"
 	var contents []string
 	for _, table := range []string{"direct", "dynamic"} {
-		first.createUnorderedTable(table)
+		first.createUnorderedTable(table, second)
 		contents = append(contents, first.readValue("SELECT "+columns+" FROM shop."+table))
 	}
 	first.runStatements(first.connectDirectly(), "ALTER TABLE direct DROP old, ADD id serial, RENAME TO renamed; DO (SELECT COUNT(*) FROM renamed)")
@@ -44,7 +45,7 @@ func TestRowsWithoutAKeyKeepTheirNumbersAtAnImmediateFailover(t *testing.T) {
 
 func TestKnownBugAFailoverBeforeTheComparisonRenumbersRowsWithATrigger(t *testing.T) {
 	first, second := startPair(t)
-	first.createUnorderedTable("audited")
+	first.createUnorderedTable("audited", second)
 	first.runStatements(first.connectDirectly(), `CREATE TRIGGER audit AFTER DELETE ON audited FOR EACH ROW DELETE FROM items;
 		ALTER TABLE audited DROP old, ADD id serial; DO (SELECT COUNT(*) FROM audited)`)
 	first.failOver(2, second)
