@@ -25,13 +25,13 @@ func (g *Gate) ExtendConfirmationAge(duration time.Duration) {
 	g.listSessions()[0].connection.ageAllowance.Store(int64(duration))
 }
 
-// SetPace gives the only session a long history of one instant round trip each interval.
-func (g *Gate) SetPace(interval time.Duration) {
+// SetPace gives the only session a long history of one request each interval, after a usual pause.
+func (g *Gate) SetPace(interval, pause time.Duration) {
 	s := g.listSessions()[0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	g.meter.RemoveSession(s.pace.session, time.Time{}, false, time.Now())
-	s.pace.session = g.meter.AddSession("", demand.Pace{SampleCount: 2048, Interval: interval, Pause: interval}, false, time.Now())
+	s.pace.session = g.meter.AddSession("", demand.Pace{SampleCount: 2048, Interval: interval, Pause: pause}, false, time.Now())
 }
 
 // HasClosedClient reports whether the close of a session's client has arrived.

@@ -55,8 +55,9 @@ func TestTheLongestWaitIncludesTheQueueOfAClientWithASchedule(t *testing.T) {
 		require.Less(t, count, 30*requestCount, "the source has not learned the pace")
 		time.Sleep(max(interval, 2*measureRoundTrip()))
 	}
-	// The pace that the source has learned depends on the load of the host.
-	source.SetPace(interval)
+	// The pace that the source has learned depends on the load of the host. So do the pauses between the requests below, which
+	// show a queue only if they are far shorter than the usual one.
+	source.SetPace(interval, time.Minute)
 	target.AddShortKinds(source.ListShortKinds())
 	f.handOff()
 	f.setBarrier(func(ctx context.Context) error { return clock.Sleep(ctx, replyDelay) })
