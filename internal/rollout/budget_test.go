@@ -8,6 +8,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestACutoverIsChargedItsClientsWaitUpToItsBudgetAndAReturnOnlyItsHold(t *testing.T) {
@@ -107,4 +108,14 @@ func TestDeferralsHoldsAndTheUndoShareTheStallLimit(t *testing.T) {
 	c.requireShop(api.BatchShifting, 20, north)
 	require.Greater(t, total, ownership.MaxDeferral+minStallBudget)
 	require.LessOrEqual(t, total, ownership.StallLimit)
+}
+
+func TestKnownBugAnUndoIsNotChargedTheDeferralOfAMoveWhoseResultWasLost(t *testing.T) {
+	c := Machine{Inventory: buildInventory()}.beginChange(SiteState{}, Observation{})
+	forward, transfer := &Operation{Phase: PhaseCutover}, Transfer{Destination: ridge}
+	lost := ownership.HandoffOrder{StallBudget: c.computeStallBudget(forward, &transfer), TotalBudget: c.computeTotalBudget(forward, &transfer)}
+	transfer.Holds.addLostOrder(Order{Agent: "north-0", Handoff: lost})
+	undo := transfer.redirectTo(north)
+	total := lost.TotalBudget + c.computeTotalBudget(&Operation{Phase: PhaseReturn}, &undo)
+	knownbug.Expect(t, "T44", total > ownership.StallLimit, "a long transaction may wait for longer than the stall limit")
 }
