@@ -6,6 +6,7 @@
   So [L93](L93-mysql-new-auto-increment-column.md) had been fixed only for the one-page tables of its tests. With `ALGORITHM = COPY`, none was.
 - **Fix:** The gate and the agent's own statement ask for that algorithm. A statement that has bypassed the gate without it has its [rows rewritten](L101-mysql-gaps-of-the-unlogged-state.md),
   and so has a table that gets `my_row_id` after a time without any key.
+- **Mistake:** The first version queued that rewrite after the capture had let the statement commit, to read its first number. A warning in CI's log showed it. One lock now serves both.
 - **Option that lost:** `innodb_parallel_read_threads = 1` slows every `COUNT(*)` and index build, and a session can override it.
 - **Test:** `TestEachReplicaNumbersTheRowsOfALargeTableAlike`, `TestATableThatLosesItsAutoIncrementColumnOrHasPartitionsGetsAUniqueKey`.
 - **Cost:** Such an `ALTER TABLE` uses one thread, and reports its rows as affected. It blocked writes before too. L101 now also covers tables with a key.

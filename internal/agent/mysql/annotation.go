@@ -94,7 +94,6 @@ func (c *capture) annotateTransaction(pool *sql.DB, id gtid.ID, event binlog.Eve
 		}
 		if numbering, isFound := statement.FindNumbering(tokens, query.Schema); isFound && !strings.HasSuffix(query.Text, orderedKeyComment) {
 			event = c.annotateNumbering(pool, event, query, numbering, &note)
-			c.repairNumbering(pool, query, numbering)
 		}
 		// The server keeps the table open, with the session's precision.
 		precision, isRead := note.Variables[statement.PrecisionName]
@@ -144,16 +143,20 @@ func (c *capture) observeEvent(event binlog.Event) {
 }
 
 // annotateNumbering returns event with the counter from which the primary has numbered the rows. The gate has supplied that already,
-// unless the statement has bypassed it. repairNumbering and the comparison cover the order of a table without a key, and a column that had some values.
+// unless the statement has bypassed it. rewriteRows and the comparison cover the order of the rows, and a column that had some values.
 func (c *capture) annotateNumbering(pool *sql.DB, event binlog.Event, query binlog.Query, numbering statement.Numbering, note *annotation) binlog.Event {
 	usesCounter := len(numbering.CounterColumns) > 0
 	if numbering.OldColumn == "" || usesCounter || numbering.AddsKey {
 		note.Properties[comparisonPrefix+numbering.NewTable.String()] = newComparisonID()
 	}
+	needsRewrite := c.hasUnorderedNumbers(pool, query, numbering)
 	if numbering.OldColumn != "" || !usesCounter {
+		if needsRewrite {
+			c.queueRepair(pool, query, numbering.NewTable, rewriteRows)
+		}
 		return event
 	}
-	first, err := c.readFirstNumber(pool, numbering)
+	first, err := c.readFirstNumber(pool, query, numbering, needsRewrite)
 	if err != nil {
 		slog.Warn("cannot read the first number of a new AUTO_INCREMENT column", "server", c.server.Address, "table", numbering.NewTable, "error", err)
 	}
@@ -164,8 +167,8 @@ func (c *capture) annotateNumbering(pool *sql.DB, event binlog.Event, query binl
 }
 
 // readFirstNumber lets the schema change commit before it is in the log, since it locks the table until then. No later write to that
-// table can commit meanwhile.
-func (c *capture) readFirstNumber(pool *sql.DB, numbering statement.Numbering) (first sql.NullString, err error) {
+// table can commit meanwhile. With needsRewrite, rewriteRows follows under the same lock.
+func (c *capture) readFirstNumber(pool *sql.DB, query binlog.Query, numbering statement.Numbering, needsRewrite bool) (first sql.NullString, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, 2*annotationTimeout)
 	defer cancel()
 	// The direct clients of an adopted server pass no barrier, so it must have a majority now.
@@ -182,20 +185,28 @@ func (c *capture) readFirstNumber(pool *sql.DB, numbering statement.Numbering) (
 	if end.offset == unknownOffset {
 		return first, errors.New("the file of the binary log has been removed")
 	}
-	result := make(chan error, 1)
-	go func() {
-		result <- pool.QueryRowContext(ctx, fmt.Sprintf("SELECT MIN(%s) FROM %s", statement.QuoteName(numbering.Column), numbering.NewTable)).Scan(&first)
-	}()
-	// The query must be queued for the lock before the next schema change is.
-	for isQueued := false; !isQueued && len(result) == 0 && err == nil; {
-		err = pool.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM performance_schema.metadata_locks JOIN performance_schema.threads ON THREAD_ID = OWNER_THREAD_ID "+
-			"WHERE LOCK_STATUS = 'PENDING' AND PROCESSLIST_INFO LIKE 'SELECT MIN(%' AND CONNECTION_TYPE = 'Socket')").Scan(&isQueued)
+	selection, result := fmt.Sprintf("SELECT MIN(%s) FROM %s", statement.QuoteName(numbering.Column), numbering.NewTable), make(chan sql.NullString, 1)
+	isQueued := c.queueRepair(pool, query, numbering.NewTable, func(ctx context.Context, scratch scratchSession, table statement.Name) error {
+		var found sql.NullString
+		err := scratch.QueryRowContext(ctx, selection).Scan(&found)
+		if result <- found; err != nil || !needsRewrite {
+			return err
+		}
+		return rewriteRows(ctx, scratch, table)
+	})
+	if !isQueued { // The session has not waited, as during an adoption.
+		err = pool.QueryRowContext(ctx, selection).Scan(&first)
+		return first, err
 	}
-	if err == nil && len(result) == 0 {
-		err = c.exposeCommits(end)
+	if err := c.exposeCommits(end); err != nil {
+		return first, err
 	}
-	err = errors.Join(err, <-result)
-	return first, err
+	select {
+	case first = <-result:
+		return first, nil
+	case <-ctx.Done():
+		return first, ctx.Err()
+	}
 }
 
 // selectGlobals stores the global value of each of names in values. Unlike the Performance Schema, it takes no lock and cuts no value.

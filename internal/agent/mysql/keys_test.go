@@ -56,10 +56,14 @@ func TestEachReplicaNumbersTheRowsOfALargeTableAlike(t *testing.T) {
 		{gated, filling + "ADD my_row_id serial"},
 		{gated, filling + "DROP PRIMARY KEY, ADD my_row_id int AUTO_INCREMENT PRIMARY KEY, ALGORITHM = INPLACE"},
 		{direct, filling + "ADD my_row_id serial"},
+		{direct, filling + "CHANGE padding filler text, ADD my_row_id serial"},
 	} {
 		table := fmt.Sprint("large", index)
 		first.runStatements(change.client, fmt.Sprintf(change.format, table)+"; DO (SELECT COUNT(*) FROM "+table+")")
 		first.requireEqualValue(second, "SELECT SUM(CRC32(CONCAT(id, ' ', my_row_id))) FROM shop."+table)
+		// The threads can happen to run in order.
+		isRewritten := first.readValue("SELECT COUNT_DELETE > 0 FROM performance_schema.table_io_waits_summary_by_table WHERE OBJECT_NAME = '"+table+"'") == "1"
+		require.Equal(t, change.client == direct, isRewritten, change.format)
 	}
 	first.runComparisons(second)
 	require.Zero(t, second.getCopyCount())

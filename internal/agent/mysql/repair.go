@@ -187,14 +187,10 @@ func rewriteRows(ctx context.Context, scratch scratchSession, table statement.Na
 	return scratch.runStatements(ctx, "COMMIT")
 }
 
-// repairNumbering follows a statement that has numbered rows. Without a key, each replica has them in its own order.
-func (c *capture) repairNumbering(pool *sql.DB, query binlog.Query, numbering statement.Numbering) {
-	if strings.HasSuffix(query.Text, unorderedKeyComment) { // repairKey has decided on the rows.
-		return
-	}
-	if !numbering.IsOrdered() || c.hadNoKey(pool, numbering.Table) {
-		c.queueRepair(pool, query, numbering.NewTable, rewriteRows)
-	}
+// hasUnorderedNumbers reports whether a statement needs rewriteRows. Without a key, each replica has the rows in its own order.
+func (c *capture) hasUnorderedNumbers(pool *sql.DB, query binlog.Query, numbering statement.Numbering) bool {
+	isRewritten := strings.HasSuffix(query.Text, unorderedKeyComment) // addUnorderedKey does that.
+	return !isRewritten && (!numbering.IsOrdered() || c.hadNoKey(pool, numbering.Table))
 }
 
 // hadNoKey takes the table of a schema change that waits for its acknowledgement. The dictionary still shows its old definition.
