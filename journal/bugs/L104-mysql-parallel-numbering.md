@@ -9,4 +9,4 @@
 - **Mistake:** The first version queued that rewrite after the capture had let the statement commit, to read its first number. A warning in CI's log showed it. One lock now serves both.
 - **Option that lost:** `innodb_parallel_read_threads = 1` slows every `COUNT(*)` and index build, and a session can override it.
 - **Test:** `TestEachReplicaNumbersTheRowsOfALargeTableAlike`, `TestATableThatLosesItsAutoIncrementColumnOrHasPartitionsGetsAUniqueKey`.
-- **Cost:** Such an `ALTER TABLE` uses one thread, and reports its rows as affected. It blocked writes before too. L101 now also covers tables with a key.
+- **Cost:** Such an `ALTER TABLE` uses one thread, and reports its rows as affected. It blocked writes before too. A reviewer found that it now fails on zero dates in strict mode, and if it also renames a foreign key's column. L101 now also covers tables with a key.

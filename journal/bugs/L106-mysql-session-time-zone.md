@@ -3,6 +3,8 @@
 - **Found by:** A model tester. After a plain handoff, `DATE(paid_at)` in a stored column or a functional index was a day off.
 - **Cause:** An applier evaluates the expressions again, in the zone of the last event that had one. A `BEGIN` has it only if the transaction's first write has used it.
 - **Fix:** Before the first later statement on a table whose expressions may depend on the zone, the capture logs a `SAVEPOINT` with the zone of the waiting session (`timezone.go`). A standby of 8fd8432b applies it too.
+- **Regression, found by a reviewer:** An account statement emptied the cache of tables, and blocks both reads. So any write beside a `GRANT` had all tables compared. Only a change of a table empties it now,
+  and a failed read has only that transaction's tables compared (`TestAWriteBesideAnAccountStatementHasAtMostItsOwnTableCompared`).
 - **Options that lost:** A finding would refuse the pools of Rails and Django. A zone in every `BEGIN` needs a query for each commit, since the tables follow that event.
 - **Test:** `TestAStandbyEvaluatesExpressionsInTheTimeZoneOfTheirSession`.
 - **Cost:** One query of the dictionary for each written table after a schema change, and two of the Performance Schema for each such transaction. All commits wait for those.

@@ -64,8 +64,10 @@ func (c *capture) annotateTransaction(pool *sql.DB, id gtid.ID, event binlog.Eve
 		note.CopySource, event = c.replicaName, event.ReplaceText(query, copyDemandStatement)
 	}
 	c.schemaChangedAt.Store(time.Now().UnixNano())
-	clear(c.variableUses)
 	for tokens := range statement.Split(query.Text, query.Mode) {
+		if statement.MayBuildTable(tokens) || statement.GetObjectKind(tokens) == "TABLE" || tokens.HasPrefix("RENAME", "TABLES") {
+			clear(c.variableUses)
+		}
 		mayHaveOtherEngine, err := c.readEnvironment(pool, query, tokens, &note)
 		if err != nil {
 			slog.Warn("cannot read the variables of a schema change; the replicas will be compared", "server", c.server.Address, "error", err)

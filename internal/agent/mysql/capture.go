@@ -83,6 +83,8 @@ type capture struct {
 	hasAddedKeys atomic.Bool
 	// needsComparison is set once a standby may not repeat a data change exactly, as one that was logged as a statement.
 	needsComparison atomic.Bool
+	// uncertainTables has the name of each table that needs a comparison by itself.
+	uncertainTables sync.Map
 	// variableUses names, by binlog.Event.GetTableKey, the variables that a table's expressions may depend on. Only readStream uses it.
 	variableUses map[string]string
 	// schemaChangedAt and conversionRequestedAt are Unix times in nanoseconds, and savepointsExpireAt is one in seconds.

@@ -123,6 +123,10 @@ func (c *capture) readGlobals(ctx context.Context, previous, changes txlog.Prope
 	if known := previous[assignmentKey]; c.needsComparison.Swap(false) || strings.HasPrefix(known, c.server.UUID) && known != found.unloggedAt {
 		changes[comparisonPrefix] = newComparisonID()
 	}
+	for table := range c.uncertainTables.Range {
+		c.uncertainTables.Delete(table)
+		changes[comparisonPrefix+table.(string)] = newComparisonID()
+	}
 	return nil
 }
 

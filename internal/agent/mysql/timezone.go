@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"siteshift.example/siteshift/internal/agent/mysql/binlog"
+	"siteshift.example/siteshift/internal/agent/mysql/statement"
 	"siteshift.example/siteshift/internal/agent/mysql/txlog"
 )
 
@@ -43,6 +44,18 @@ type zoneWriter struct {
 	// connectionID is that of the session. needsEncryptionCheck is set until its mode has been read, except for an annotated schema change.
 	connectionID         uint32
 	needsEncryptionCheck bool
+	// readErr is the first failure of a read. Its cause, such as an account statement, can last until this transaction is acknowledged.
+	readErr error
+}
+
+func (w *zoneWriter) readValues(read func(context.Context, *sql.DB) (map[string]string, error)) (values map[string]string) {
+	if w.readErr == nil {
+		if values, w.readErr = w.readUnlessLocked(w.pool, read); w.readErr != nil {
+			slog.Warn("cannot read the variables of a transaction; its tables will be compared", "server", w.server.Address, "error", w.readErr)
+			return nil
+		}
+	}
+	return values
 }
 
 // observeStatement takes each event. The server accepts no savepoint in the transaction of CREATE TABLE ... SELECT.
@@ -73,6 +86,10 @@ func (w *zoneWriter) appendEvent(event binlog.Event, isLast bool) (err error) {
 		err = w.appendZone()
 	}
 	for _, held := range w.preamble {
+		if w.readErr != nil && w.usesVariable(held, zoneName) {
+			schema, table := binlog.SplitTableKey(held.GetTableKey())
+			w.uncertainTables.Store(statement.Name{Schema: schema, Object: table}.String(), true)
+		}
 		err = errors.Join(err, w.log.Append(txlog.KindEvent, false, held))
 	}
 	w.preamble = w.preamble[:0]
@@ -87,10 +104,10 @@ func (w *zoneWriter) usesVariable(event binlog.Event, name string) bool {
 	names, isKnown := w.variableUses[string(key)]
 	if key != nil && !isKnown {
 		schema, table := binlog.SplitTableKey(key)
-		found, err := w.readUnlessLocked(w.pool, func(ctx context.Context, pool *sql.DB) (map[string]string, error) {
+		found := w.readValues(func(ctx context.Context, pool *sql.DB) (map[string]string, error) {
 			return readPairs(ctx, pool, variableUseQuery, schema, table, schema, table, schema, table)
 		})
-		if err != nil {
+		if w.readErr != nil {
 			return name == zoneName
 		}
 		if names, isKnown = found[""]; isKnown {
@@ -100,29 +117,26 @@ func (w *zoneWriter) usesVariable(event binlog.Event, name string) bool {
 	return strings.Contains(names, name)
 }
 
-// readVariable reads the session while that waits for its acknowledgement. After a failure, it requests a comparison and returns "".
+// readVariable reads the session while that waits for its acknowledgement. It returns "" after a failure.
 func (w *zoneWriter) readVariable(name string) string {
 	condition := fmt.Sprintf("PROCESSLIST_ID = %d", w.connectionID)
-	values, err := w.readUnlessLocked(w.pool, func(ctx context.Context, pool *sql.DB) (map[string]string, error) {
+	return w.readValues(func(ctx context.Context, pool *sql.DB) (map[string]string, error) {
 		values, err := readThreadVariables(ctx, pool, condition, []string{name})
 		if err == nil && len(values) == 0 { // The session has not waited, as during an adoption.
 			err = selectGlobals(ctx, pool, []string{name}, values)
 		}
 		return values, err
-	})
-	if err != nil {
-		slog.Warn("cannot read a variable of a transaction; the replicas will be compared", "server", w.server.Address, "variable", name, "error", err)
-		w.needsComparison.Store(true)
-	}
-	return values[name]
+	})[name]
 }
 
 func (w *zoneWriter) appendZone() error {
-	begin, zone := w.begin, w.readVariable(zoneName)
-	if w.begin = nil; zone == "" {
+	zone := w.readVariable(zoneName)
+	if zone == "" {
 		return w.ctx.Err()
 	}
-	return w.log.Append(txlog.KindEvent, false, begin.WithTimeZone(zone, zoneStatement))
+	event := w.begin.WithTimeZone(zone, zoneStatement)
+	w.begin = nil
+	return w.log.Append(txlog.KindEvent, false, event)
 }
 
 // checkEncryptionMode requests a comparison unless the session has the standbys' value. SET GLOBAL reaches them only at a promotion.

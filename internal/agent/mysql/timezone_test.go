@@ -1,9 +1,12 @@
 package mysql
 
 import (
+	"database/sql"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/test/knownbug"
@@ -44,4 +47,33 @@ func TestKnownBugATransactionChangesItsTimeZoneAfterAWrite(t *testing.T) {
 		SET time_zone = '+09:00'; BEGIN; INSERT INTO items (id) VALUES (2); INSERT INTO payments (id, paid) VALUES (1, '2024-01-02 01:00'); SET time_zone = '+00:00'; COMMIT`)
 	second.awaitReplay(first)
 	knownbug.Expect(t, "L106", second.readValue("SELECT day FROM shop.payments") != "2024-01-02", "the standby has used the later zone")
+}
+
+func TestAWriteBesideAnAccountStatementHasAtMostItsOwnTableCompared(t *testing.T) {
+	first, _ := startPair(t)
+	admin, known, unknown := first.connectDirectly(), first.connectDirectly(), first.connectDirectly()
+	first.runStatements(admin, "CREATE TABLE carts (id int PRIMARY KEY); CREATE USER first_clerk")
+	first.runStatements(known, "INSERT INTO items (id) VALUES (2); CREATE USER second_clerk; BEGIN; INSERT INTO items (id) VALUES (3)")
+	first.runStatements(unknown, "BEGIN; INSERT INTO carts VALUES (1); INSERT INTO carts VALUES (2)")
+	c := first.capture.Load()
+	// The capture reads all three transactions while the last one has the privilege cache locked.
+	_, err := c.appendMarker(true)
+	require.NoError(t, err)
+	var commits errgroup.Group
+	for index, client := range []*sql.Conn{known, unknown, admin} {
+		previousEnd, _ := c.measureBinlog()
+		commits.Go(func() error {
+			_, err := client.ExecContext(first.getContext(), []string{"COMMIT", "COMMIT", "CREATE USER third_clerk"}[index])
+			return err
+		})
+		first.waitUntil(func() error {
+			if end, _ := c.measureBinlog(); end == previousEnd {
+				return errors.New("the binary log lacks the commit")
+			}
+			return nil
+		})
+	}
+	c.unseal()
+	require.NoError(t, commits.Wait())
+	require.ErrorContains(t, first.CheckComparisons(first.getContext()), "compared: `shop`.`carts`;")
 }
