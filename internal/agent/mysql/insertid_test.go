@@ -35,7 +35,7 @@ func TestTheAgentsKeyDoesNotReplaceLastInsertID(t *testing.T) {
 		require.Zero(t, insertRow("/* ; */ INSERT IGNORE "+table+" SELECT LAST_INSERT_ID(), ';';"))
 		require.Equal(t, "3", selectValue(t, client, fmt.Sprintf("SELECT COUNT(*) FROM %s WHERE order_id = %d AND order_id = LAST_INSERT_ID()", table, orderID)), table)
 	}
-	first.runStatements(client, createOrders)
+	first.runStatements(client, createOrders+"; CREATE PROCEDURE count_rows() SELECT ROW_COUNT()")
 	for index, format := range []string{
 		"CREATE TABLE %s SELECT 0 order_id, 'a' tag",
 		"CREATE TABLE %s (order_id int, tag char(1))",
@@ -46,6 +46,9 @@ func TestTheAgentsKeyDoesNotReplaceLastInsertID(t *testing.T) {
 		first.runStatements(client, fmt.Sprintf(format, table))
 		checkTable(table)
 	}
+
+	insertRow("INSERT INTO tags2 VALUES (), ()")
+	require.Equal(t, "2", selectValue(t, client, "CALL count_rows()"))
 
 	first.runStatements(client, "CREATE VIEW order_view AS SELECT * FROM orders")
 	first.runStatements(client, "ALTER TABLE tags2 DROP my_row_id, ADD id serial, AUTO_INCREMENT = 500; ALTER TABLE tags0 ALTER my_row_id SET VISIBLE")

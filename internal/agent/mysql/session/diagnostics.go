@@ -160,14 +160,15 @@ func (s *Session) readsConditions(text string) bool {
 	return false
 }
 
+func (s *Session) isRowCountReader(token sqltext.Token) bool {
+	return slices.Contains(s.state.RowCountReaders, strings.ToLower(token.GetName()))
+}
+
 // readsRowCount reports whether the request text can read the ROW_COUNT() of the previous one.
 func (s *Session) readsRowCount(text string) bool {
-	isReader := func(token sqltext.Token) bool {
-		return slices.Contains(s.state.RowCountReaders, strings.ToLower(token.GetName()))
-	}
 	for statement := range sqltext.Split(text, s.getMode(), len(text)) {
 		// A definition does not run its body.
-		if len(findRowCounts(statement)) > 0 && !statement.HasPrefix("CREATE") || len(s.state.RowCountReaders) > 0 && slices.ContainsFunc(statement, isReader) {
+		if len(findRowCounts(statement)) > 0 && !statement.HasPrefix("CREATE") || len(s.state.RowCountReaders) > 0 && slices.ContainsFunc(statement, s.isRowCountReader) {
 			return true
 		}
 		if !statement.HasPrefix("GET") {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -21,7 +22,7 @@ type InsertClassifier interface {
 }
 
 // findRequestText returns "" unless the request with payload runs a statement.
-func (s *Session) findRequestText(payload []byte) (text string, context parserContext) {
+func (s *Session) findRequestText(payload []byte) (text string, parser parserContext) {
 	if payload[0] == mysqlwire.CommandQuery {
 		return string(payload[1:]), s.state.Context
 	}
@@ -30,7 +31,7 @@ func (s *Session) findRequestText(payload []byte) (text string, context parserCo
 			return found.Text, found.Context
 		}
 	}
-	return "", context
+	return "", parser
 }
 
 // addInsertIDPrelude takes a request that needs no other prelude, and sets connection.drawsOwnKey for it.
@@ -43,8 +44,8 @@ func (s *Session) addInsertIDPrelude(p *script, payload []byte) {
 	if s.drawsOwnKey = false; classifier == nil && !state.LacksInsertID {
 		return
 	}
-	text, context := s.findRequestText(payload)
-	s.drawsOwnKey = classifier != nil && classifier.DrawsOwnKey(text, context.Schema, sqltext.ParseMode(context.SQLMode))
+	text, parser := s.findRequestText(payload)
+	s.drawsOwnKey = classifier != nil && classifier.DrawsOwnKey(text, parser.Schema, sqltext.ParseMode(parser.SQLMode))
 	switch {
 	case text == "", !state.LacksInsertID && (!s.drawsOwnKey || s.hasSavedInsertID):
 		return
@@ -68,11 +69,18 @@ func (s *Session) addInsertIDPrelude(p *script, payload []byte) {
 // prefersDiagnostics reports whether the request text runs without a prelude, since that would discard diagnostics that it reads.
 // If it would then read a wrong LAST_INSERT_ID(), supplyDiagnostics completes or rejects it instead.
 func (s *Session) prefersDiagnostics(text string, isQuery bool) bool {
+	if s.rowCount > 0 {
+		ctx, cancel := context.WithTimeout(s.ctx, inspectionTimeout)
+		defer cancel()
+		if readers, err := s.server.listRowCountReaders(ctx); err == nil {
+			s.state.RowCountReaders = readers
+		}
+	}
 	readsConditions := s.state.HasConditions && s.readsConditions(text)
 	if !readsConditions && (s.rowCount <= 0 || !s.readsRowCount(text)) {
 		return false
 	}
-	isSupplied := isQuery && !readsConditions
+	isSupplied := isQuery && !readsConditions && !slices.ContainsFunc(slices.Collect(sqltext.Scan(text, s.getMode())), s.isRowCountReader)
 	return !sqltext.ContainsFold([]byte(text), "last_insert_id") || !s.state.LacksInsertID && !isSupplied
 }
 
