@@ -44,9 +44,9 @@ test: tools
 simulation-test:
 	GOGC=800 go test $(TEST_FLAGS) $$(go list ./internal/... ./spec/... | grep -E '$(CPU_BOUND_PACKAGES)')
 
-# Each package runs as many tests at a time as there are cores, most with servers, so a package needs about four cores.
+# Each package runs as many tests at a time as there are cores, most with servers, so a package can use eight cores.
 package-test: tools
-	go test $(TEST_FLAGS) -p $$(($$(nproc) / 4 + 2)) $$(go list ./api/... ./cmd/... ./internal/... | grep -Ev '$(CPU_BOUND_PACKAGES)')
+	go test $(TEST_FLAGS) -p $$(($$(nproc) / 8 + 2)) $$(go list ./api/... ./cmd/... ./internal/... | grep -Ev '$(CPU_BOUND_PACKAGES)')
 
 scale-test: tools
 	go test $(TEST_FLAGS) ./bench/...
