@@ -20,3 +20,4 @@ and if the upstream is at the other site. Without twice the transcript's size fr
 
 Resuming after the agent's restart was considered again, and not built. The pending rewind would have to be stored in the rebuild flag, and withdrawn before the real run's first write.
 A mistake there rewinds a half-written directory, whereas today's copy only costs time.
+`TestKnownBugARewindWhoseAgentRestartsBecomesACopy` shows it.

@@ -18,6 +18,7 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/internal/lab/toolchain"
+	"siteshift.example/siteshift/test/knownbug"
 	"siteshift.example/siteshift/test/labtest"
 )
 
@@ -69,10 +70,9 @@ func TestRewindKeepsRetainedWALWithoutCopyingIt(t *testing.T) {
 	require.FileExists(t, filepath.Join(oldPrimary.DataDirectory, "dump.csv"))
 }
 
-func TestARewindThatAHandoffInterruptsNeedsNoCopy(t *testing.T) {
-	t.Parallel()
-	l := startLabWithTable(t)
-	oldPrimary := l.WaitForPrimary(t, database)
+// startStalledRewind returns a deposed primary whose rewind waits for its upstream. earlierLog is its agent's log before that.
+func startStalledRewind(t *testing.T, l *labtest.Lab) (oldPrimary lab.Process, earlierLog []byte) {
+	oldPrimary = l.WaitForPrimary(t, database)
 	// pg_rewind fetches this file after those of the tables, and a primary then stops answering.
 	executeSQL(t, labtest.ConnectPostgres(t, oldPrimary.DirectURL+"&dbname=postgres"), `
 		ALTER FUNCTION pg_read_binary_file(text, bigint, bigint, boolean) RENAME TO read_original_file;
@@ -96,7 +96,32 @@ func TestARewindThatAHandoffInterruptsNeedsNoCopy(t *testing.T) {
 		defer connection.Close(t.Context())
 		return connection.QueryRow(t.Context(), "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'").Scan()
 	})
+	return oldPrimary, earlierLog
+}
 
+func TestKnownBugARewindWhoseAgentRestartsBecomesACopy(t *testing.T) {
+	t.Parallel()
+	l := startLabWithTable(t)
+	oldPrimary, earlierLog := startStalledRewind(t, l)
+	runLabCommand(t, l, "kill", oldPrimary.Agent)
+	runLabCommand(t, l, "start", oldPrimary.Agent)
+	var isCopied bool
+	labtest.WaitUntil(t, func() error {
+		log, err := os.ReadFile(oldPrimary.Log)
+		require.NoError(t, err)
+		laterLog := string(log[len(earlierLog):])
+		if isCopied = strings.Contains(laterLog, "starting a copy"); !isCopied && !strings.Contains(laterLog, "resuming the rewind") {
+			return errors.New("the replica is neither copied nor rewound")
+		}
+		return nil
+	})
+	knownbug.Expect(t, "H137", isCopied, "the replica is copied whole")
+}
+
+func TestARewindThatAHandoffInterruptsNeedsNoCopy(t *testing.T) {
+	t.Parallel()
+	l := startLabWithTable(t)
+	oldPrimary, earlierLog := startStalledRewind(t, l)
 	handOverDatabase(t, l, lab.Ridge).RequireExitCode(t, exitDone)
 	l.RequireHealthy(t)
 	log, err := os.ReadFile(oldPrimary.Log)
