@@ -6,3 +6,12 @@
 - **Fix:** The target times an fsync in its data directory, and the prediction adds six of them. From 300 ms, the cutover is declined before any hold. The watch covers only the waits for the server.
 - **Test:** `TestTheFlushesOfTheAgentAreNoStalledPromotion`, and the case of a slow data disk in `internal/agent/capacity`.
 - **Cost:** One fsync a second at the target while a handoff is prepared. A target of the previous release reports no such time, and a rollback is never declined for it (R41).
+
+## A rollback to such disks
+
+- **Symptom:** No writable primary for 95 s, and in earlier runs up to 8 minutes.
+- **Cause:** Only an uninterruptible sleep counted as a wait for the disk. FUSE, like the tester's seccomp filter, sleeps interruptibly in a flush, so each promotion was abandoned as idle.
+- **Fix:** A process that sleeps in `fsync` or `fdatasync` waits for the disk. That needs the permission to trace it.
+- **Test:** `TestAnInterruptibleFlushIsAWaitForTheDisk`.
+- **Cost:** One more file is read for each sleeping process of a server that has missed a ping.
+- **Left:** With flushes of 1.5 s, the one promotion stops writes for 12 s. A rollback is never declined for its predicted stall.

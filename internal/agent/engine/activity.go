@@ -1,7 +1,11 @@
 package engine
 
 import (
+	"fmt"
+	"os"
+
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"siteshift.example/siteshift/internal/agent/liveness"
 	"siteshift.example/siteshift/internal/platform/files"
@@ -21,13 +25,23 @@ func ReadActivity(serverPID int) (activity liveness.Activity) {
 		activity.IsWorking = activity.IsWorking || files.IsExhaustion(err)
 		transfers, _ := process.IO()
 		activity.WorkCount += uint64(status.UTime+status.STime+status.MajFlt) + transfers.ReadBytes + transfers.WriteBytes
-		switch status.State {
-		case "R", "D":
+		switch {
+		case status.State == "D", status.State == "S" && isFlushing(pid):
+			activity.IsWorking, activity.IsWaitingForDisk = true, true
+		case status.State == "R":
 			activity.IsWorking = true
-			activity.IsWaitingForDisk = activity.IsWaitingForDisk || status.State == "D"
-		case "T", "t":
+		case status.State == "T", status.State == "t":
 			activity.IsStopped = pid == serverPID
 		}
 	}
 	return activity
+}
+
+// isFlushing finds the flushes of a file system that sleeps interruptibly in them, such as FUSE. It is false if the agent may not trace pid.
+func isFlushing(pid int) bool {
+	var number int
+	if line, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", pid)); err == nil {
+		_, _ = fmt.Sscan(string(line), &number) // The line of a process that has just woken has no number.
+	}
+	return number == unix.SYS_FSYNC || number == unix.SYS_FDATASYNC
 }
