@@ -51,6 +51,8 @@ func (e *Engine) buildSettings() map[string]string {
 	})
 	if !e.Resource.Cache {
 		maps.Copy(settings, durabilitySettings)
+		// prepareFiles can cut the log inside a command. The checksums find a truncation of saved writes.
+		settings["aof-load-truncated"] = "yes"
 	}
 	if stored := e.carried.stored.Load(); stored != nil && e.IsPrivate() {
 		for _, name := range slices.Concat(e.listLocalPrivileges(settings), e.listLocalPrivileges(stored.Settings), e.listLocalPrivileges(stored.StartSettings)) {

@@ -2,6 +2,7 @@ package redis
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -284,4 +285,19 @@ func TestServerWhoseFilesAreLostWhileItRunsConfirmsNothingAndRestarts(t *testing
 			require.ErrorIs(t, p.standby.Follow(ctx, localUpstream{primary: p.primary}), engine.ErrDiskChanged)
 		})
 	}
+}
+
+func TestAChecksumThatEndsInsideACommandIsNoDamageUnderAnySetting(t *testing.T) {
+	t.Parallel()
+	f := createSavedFiles(t, "yes")
+	f.restoreCopy()
+	f.copied.Resource.Settings = map[string]string{"aof-load-truncated": "no"}
+	path, command := listFiles(t, f.copied, incrementalPattern)[1], resp.EncodeCommand("SET", "in-last", "unsaved")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, append(content, command...), 0o600))
+	checksum := prefixChecksum{isBinding: true}
+	_, err = checksum.extendFromFile(path, int64(len(content)+len(command)/2))
+	require.NoError(t, errors.Join(err, writeChecksum(path, checksum)))
+	f.requireIntact("aof-load-truncated no")
 }
