@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 	"siteshift.example/siteshift/internal/agent/postgres/slots"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
 )
 
 const (
@@ -50,22 +52,34 @@ func (e *Engine) readFlushLSN(ctx context.Context) (lsn domain.LSN, err error) {
 // fork has a consumer of this log.
 func (e *Engine) CheckStreamStart(ctx context.Context, slot string, start domain.LSN) error {
 	takeovers := e.Management.Get().Takeovers
-	epoch := max(takeovers.Won.Epoch, takeovers.Lost.Epoch)
-	if epoch == 0 || start == 0 {
+	if max(takeovers.Won.Epoch, takeovers.Lost.Epoch) == 0 || start == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, flushQueryTimeout)
 	defer cancel()
 	_, ancestors, err := e.readProgressWithHistory(ctx)
-	fork := slices.DeleteFunc(slices.Clone(ancestors), func(end domain.Position) bool { return epoch.IsReachedBy(end.Timeline) }).GetStart()
-	if err != nil || fork == 0 || start <= fork {
+	if err != nil {
 		return err
 	}
-	const query = "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND confirmed_flush_lsn <= $2::text::pg_lsn)"
-	var isBeforeFork bool
-	if err := e.Pool.QueryRow(ctx, query, slot, fork.String()).Scan(&isBeforeFork); err != nil || !isBeforeFork {
+	const query = "SELECT coalesce((SELECT (confirmed_flush_lsn - '0/0')::int8 FROM pg_replication_slots WHERE slot_name = $1), $2)"
+	var confirmed domain.LSN
+	if err := e.Pool.QueryRow(ctx, query, slot, int64(start)).Scan(&confirmed); err != nil {
 		return err
 	}
-	const format = "siteshift: the consumer of slot %s is at %s, but a site takeover has lost the log after %s; reconcile its data, and set its position to %[3]s"
-	return fmt.Errorf(format, slot, start, fork)
+	if fork := findCrossedFork(ancestors, takeovers, confirmed, start); fork != 0 {
+		const format = "siteshift: the consumer of slot %s is at %s, but a site takeover has lost the log after %s; reconcile its data, and set its position to %[3]s"
+		return fmt.Errorf(format, slot, start, fork)
+	}
+	return nil
+}
+
+// findCrossedFork returns the earliest fork of takeovers that is at or after confirmed and before start, or 0.
+func findCrossedFork(ancestors pgdata.History, takeovers ownership.Takeovers, confirmed, start domain.LSN) domain.LSN {
+	for _, epoch := range []domain.Epoch{min(takeovers.Won.Epoch, takeovers.Lost.Epoch), max(takeovers.Won.Epoch, takeovers.Lost.Epoch)} {
+		fork := slices.DeleteFunc(slices.Clone(ancestors), func(end domain.Position) bool { return epoch.IsReachedBy(end.Timeline) }).GetStart()
+		if fork != 0 && confirmed <= fork && fork < start {
+			return fork
+		}
+	}
+	return 0
 }

@@ -2,14 +2,18 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/postgres/instance/instancetest"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/internal/ownership"
 )
 
 func TestAwaitFlushedLogNeedsAMajorityAndSurvivesATerminatedConnection(t *testing.T) {
@@ -23,4 +27,24 @@ func TestAwaitFlushedLogNeedsAMajorityAndSurvivesATerminatedConnection(t *testin
 	e.Downstreams.Register(false, false, func() {}).Acknowledge(pgdata.NoLimit)
 	execute("SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()")
 	require.NoError(t, e.AwaitFlushedLog(t.Context()))
+}
+
+func TestAConsumerIsCheckedAgainstTheTakeoversOfBothSites(t *testing.T) {
+	const firstFork, failoverFork, secondFork = 0x1000, 0x2000, 0x3000
+	ancestors := pgdata.History{{Timeline: 2, LSN: firstFork}, {Timeline: 11, LSN: failoverFork}, {Timeline: 12, LSN: secondFork}}
+	first, second := ownership.TakeoverMark{Epoch: domain.EraSize + 11}, ownership.TakeoverMark{Epoch: 2*domain.EraSize + 21}
+	for _, test := range []struct{ confirmed, start, expectedFork domain.LSN }{
+		{firstFork - 8, firstFork, 0}, {firstFork, firstFork + 8, firstFork}, {firstFork, secondFork + 8, firstFork},
+		{firstFork + 8, failoverFork + 8, 0}, {failoverFork, secondFork + 8, secondFork}, {secondFork + 8, secondFork + 16, 0},
+	} {
+		require.Equal(t, test.expectedFork, findCrossedFork(ancestors, ownership.Takeovers{Won: second, Lost: first}, test.confirmed, test.start), test)
+	}
+	require.Zero(t, findCrossedFork(ancestors, ownership.Takeovers{Won: second}, firstFork, failoverFork), "epoch 0 has no fork")
+}
+
+func TestAStreamOfAMissingSlotIsLeftToTheServerAfterATakeover(t *testing.T) {
+	e := newTestEngine(t, testserver.StartPostgres(t))
+	require.NoError(t, e.Management.Update(func(m *engine.Management) { m.Takeovers.Won.Epoch = domain.EraSize + 11 }))
+	instancetest.OpenSession(t, e.Instance)("SELECT pg_create_physical_replication_slot('placeholder')")
+	require.NoError(t, errors.Join(e.CheckStreamStart(t.Context(), "missing", 0x1000), e.CheckStreamStart(t.Context(), "placeholder", 0x1000)))
 }
