@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -70,8 +71,8 @@ func (e *Engine) blockLostSlots(ctx context.Context) {
 func (e *Engine) findMissingSlots(ctx context.Context) (map[string]PeerSlot, error) {
 	queryContext, cancel := context.WithTimeout(ctx, missingSlotQueryTimeout)
 	defer cancel()
-	missingNames, queryErr := e.Slots.ListMissingNames(queryContext)
-	if queryErr == nil && len(missingNames) == 0 {
+	missing, queryErr := e.Slots.ReadMissingIncarnations(queryContext)
+	if queryErr == nil && len(missing) == 0 {
 		return nil, nil
 	}
 	presentNames, listErr := e.Slots.ListNames()
@@ -83,20 +84,24 @@ func (e *Engine) findMissingSlots(ctx context.Context) (map[string]PeerSlot, err
 	ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
 	offered := map[string]PeerSlot{}
-	for answer := range e.RequestSlots(ctx, presentNames) {
+	for answer := range e.RequestSlots(ctx, slices.DeleteFunc(slices.Clone(presentNames), func(name string) bool { return missing[name] != "" })) {
 		for _, slot := range answer {
 			name := slot.Files.Name
-			if (queryErr != nil || slices.Contains(missingNames, name)) && slots.IsOfferInLog(slot.SlotOffer, logEnd, ancestors) {
-				offered[name] = slot
-				missingNames = slices.DeleteFunc(missingNames, func(missing string) bool { return missing == name })
+			isCurrent := missing[name] == slot.Files.Incarnation
+			// The catalog may lag behind the log, so another incarnation serves until the recorded one is offered.
+			isFallback := (queryErr != nil || missing[name] != "") && !slices.Contains(presentNames, name)
+			if (isCurrent || isFallback) && slots.IsOfferInLog(slot.SlotOffer, logEnd, ancestors) {
+				if offered[name] = slot; isCurrent {
+					delete(missing, name)
+				}
 			}
 		}
-		if queryErr == nil && len(missingNames) == 0 {
+		if queryErr == nil && len(missing) == 0 {
 			break
 		}
 	}
-	if len(missingNames) > 0 {
-		return offered, fmt.Errorf("no replica has offered a copy of %v", missingNames)
+	if len(missing) > 0 {
+		return offered, fmt.Errorf("no replica has offered a copy of %v", slices.Sorted(maps.Keys(missing)))
 	}
 	return offered, nil
 }

@@ -17,7 +17,7 @@ import (
 func (s *Server) CreatePlaceholders(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, promotionQueryTimeout)
 	defer cancel()
-	incarnations, err := s.readMissingIncarnations(ctx)
+	incarnations, err := s.ReadMissingIncarnations(ctx)
 	for name, incarnation := range incarnations {
 		slog.Error("no replica has offered a logical replication slot; drop its placeholder, and give the consumer a new snapshot", "slot", name)
 		_, createErr := s.Pool.Exec(ctx, "SELECT pg_create_physical_replication_slot($1)", name)

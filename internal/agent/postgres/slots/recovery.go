@@ -20,24 +20,21 @@ import (
 // A rewind or a copy removes a replica's slots, and an election must promote the longest log, with or without them.
 // So a replica takes the copies that it lacks from the others before its promotion.
 
-// ListMissingNames returns the slots that the catalog of this standby records, and of which it has no copy
-// although no order has dropped it.
-func (s *Server) ListMissingNames(ctx context.Context) ([]string, error) {
-	incarnations, err := s.readMissingIncarnations(ctx)
-	return slices.Sorted(maps.Keys(incarnations)), err
-}
-
-func (s *Server) readMissingIncarnations(ctx context.Context) (map[string]string, error) {
+// ReadMissingIncarnations returns the incarnation of each slot that the catalog of this standby records, and of which it has no copy
+// although no order has dropped it. The copy of an earlier slot of that name does not count.
+func (s *Server) ReadMissingIncarnations(ctx context.Context) (map[string]string, error) {
 	rows, _ := s.Pool.Query(ctx, "SELECT substr(roname, length($1) + 1) FROM ("+liveOriginsQuery+") AS origins WHERE starts_with(roname, $1)", originPrefix)
 	origins, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	marked, markerErr := s.readMarkers()
 	incarnations := map[string]string{}
 	for _, origin := range origins {
 		_, isDropped := s.droppedOrigins.Load(originPrefix + origin)
-		if name, incarnation, _ := strings.Cut(origin, " "); !isDropped && !files.IsPresent(s.getSlotPath(name)) {
+		name, incarnation, _ := strings.Cut(origin, " ")
+		if isOutdated := marked[name] != "" && marked[name] != incarnation; !isDropped && (isOutdated || !files.IsPresent(s.getSlotPath(name))) {
 			incarnations[name] = incarnation
 		}
 	}
-	return incarnations, err
+	return incarnations, errors.Join(err, markerErr)
 }
 
 // ReadOffers returns the replicated slots that are not in excludedNames. It needs no running server.
@@ -73,10 +70,11 @@ func IsOfferInLog(offer api.SlotOffer, logEnd domain.Position, ancestors pgdata.
 	return offer.Confirmed.LSN <= logEnd.LSN && ancestors.FindPosition(logEnd.Timeline, offer.Confirmed.LSN) == offer.Confirmed
 }
 
-// InstallOffer needs a stopped server that has at most maxSlotCount slots. It downloads the WAL that the slot needs until
+// InstallOffer needs a stopped server that has at most maxSlotCount slots. It replaces an outdated copy. It downloads the WAL that the slot needs until
 // that fails or ctx ends, and leaves the rest to the primary's rounds. Until then the consumer gets an error.
 func (s *Server) InstallOffer(ctx context.Context, offer api.SlotOffer, maxSlotCount int, host Host) error {
 	names, err := s.ListNames()
+	names = slices.DeleteFunc(names, func(name string) bool { return name == offer.Files.Name })
 	switch {
 	case err != nil:
 		return err
@@ -84,6 +82,11 @@ func (s *Server) InstallOffer(ctx context.Context, offer api.SlotOffer, maxSlotC
 		return fmt.Errorf("the name does not match %s", namePattern)
 	case len(names) >= maxSlotCount:
 		return fmt.Errorf("max_replication_slots is %d, expected at least %d", maxSlotCount, len(names)+1)
+	}
+	if s.IsReplicated(offer.Files.Name) {
+		if err := s.removeSlotFiles(offer.Files.Name); err != nil {
+			return err
+		}
 	}
 	s.fetching.Lock()
 	defer s.fetching.Unlock()

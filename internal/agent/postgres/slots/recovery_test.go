@@ -2,8 +2,10 @@ package slots
 
 import (
 	"context"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -21,9 +23,9 @@ func TestAStandbyWithoutACopyTakesAnOfferAndDeliversEveryChange(t *testing.T) {
 	c.primary.runSQL("INSERT INTO payments VALUES (1)")
 	c.runRound()
 	logEnd := c.waitForReplay()
-	missingNames, err := c.standby.ListMissingNames(t.Context())
+	missingNames, err := c.standby.ReadMissingIncarnations(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, []string{"decoder"}, missingNames)
+	require.Equal(t, []string{"decoder"}, slices.Collect(maps.Keys(missingNames)))
 
 	offers, err := c.primary.ReadOffers([]string{"other"})
 	require.NoError(t, err)
@@ -142,4 +144,21 @@ func TestAFormerPrimaryDropsTheLogicalSlotsThatItHasNeverReplicated(t *testing.T
 	require.Empty(t, offers)
 	require.NoError(t, c.primary.DropUnrecordedSlots(t.Context()))
 	require.ElementsMatch(t, []string{"backup", "decoder", HorizonSlotName}, c.primary.runSQL("SELECT slot_name FROM pg_replication_slots"))
+}
+
+func TestAPromotionReplacesTheCopyOfAnEarlierSlotOfThatName(t *testing.T) {
+	c := startCluster(t)
+	c.installCopy()
+	c.isUnreachable = true
+	c.primary.runSQL("INSERT INTO payments VALUES (1)", "SELECT pg_drop_replication_slot('decoder')", createSlotSQL, "INSERT INTO payments VALUES (2)")
+	c.runRound()
+	c.primary.runSQL("INSERT INTO payments VALUES (3)")
+	c.waitForReplay()
+	offers, err := c.primary.ReadOffers(nil)
+	require.NoError(t, err)
+	missing, err := c.standby.ReadMissingIncarnations(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"decoder": offers[0].Files.Incarnation}, missing)
+	c.promoteWithOffer(offers[0], nil)
+	require.Equal(t, []string{"table public.payments: INSERT: id[integer]:2", "table public.payments: INSERT: id[integer]:3"}, c.standby.consumeInserts())
 }

@@ -31,11 +31,15 @@ func (s *Server) RemoveManagedSlots(ctx context.Context, isPrimary, isRunning bo
 		case isRunning:
 			err = errors.Join(err, s.dropSlotWhenReleased(ctx, name))
 		default:
-			// A server does not start with a partly removed slot, unless its directory has this suffix.
-			err = errors.Join(err, os.Rename(s.getSlotPath(name), s.getSlotPath(name+".tmp")), os.RemoveAll(s.getSlotPath(name+".tmp")))
+			err = errors.Join(err, s.removeSlotFiles(name))
 		}
 	}
 	return err
+}
+
+// removeSlotFiles needs a stopped server. That does not start with a partly removed slot, unless its directory has the suffix .tmp.
+func (s *Server) removeSlotFiles(name string) error {
+	return errors.Join(os.Rename(s.getSlotPath(name), s.getSlotPath(name+".tmp")), os.RemoveAll(s.getSlotPath(name+".tmp")))
 }
 
 // dropSlotWhenReleased waits for a backend that outlives the agent's connection or its cancelled query, and still holds the slot.

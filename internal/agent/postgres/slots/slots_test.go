@@ -260,7 +260,7 @@ func TestADropReachesTheStandbysWhileTheOriginsAreLocked(t *testing.T) {
 	}))
 	require.False(t, c.primary.HasPendingDrop())
 	require.Empty(t, c.standby.ListCopies())
-	missingNames, err := c.standby.ListMissingNames(t.Context())
+	missingNames, err := c.standby.ReadMissingIncarnations(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, missingNames, "a promotion would take the slot from a standby that has missed the order")
 	c.runRound()
@@ -278,7 +278,7 @@ func TestASlotThatIsDroppedWhileTheOriginsAreLockedStaysDroppedOnAStandbyThatGot
 	}))
 	c.promoteStandby()
 	require.Equal(t, []string{"second"}, c.standby.runSQL("SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical'"))
-	missingNames, err := c.standby.ListMissingNames(t.Context())
+	missingNames, err := c.standby.ReadMissingIncarnations(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, missingNames)
 
