@@ -139,5 +139,6 @@ Each entry records one design decision: the problem, every option that was tried
 - [Growth over repeated cutovers](soak.md)
 - [A thousand proxies as processes](many-proxies.md)
 - [Tests of the workers, the shorter stall and the control of load](tests-of-the-faster-data-path.md)
+- [Which reproductions have run on the fixed code](reproductions-of-data-bugs.md)
 - [The final check of the promises](final-promise-check.md)
 - [An independent test of the PostgreSQL fixes](verification-of-the-postgresql-invariants.md)
