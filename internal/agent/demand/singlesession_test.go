@@ -56,3 +56,21 @@ func TestTheBacklogOfANewSessionDoesNotBecomeItsUsualPace(t *testing.T) {
 	actual, estimated := simulateSession(2*time.Second, 2*interval, func(dueAt, _ time.Time) time.Time { return dueAt.Add(interval) })
 	require.InEpsilon(t, actual, estimated, 0.2)
 }
+
+func TestTheQueueOfAClientWithAScheduleShowsAtTheNextGate(t *testing.T) {
+	const interval, replyDelay, requestCount = 100 * time.Millisecond, 400 * time.Millisecond, 10
+	for _, pause := range []time.Duration{0, time.Millisecond, 5 * time.Millisecond} {
+		var source, target Meter
+		now := epoch
+		pace := source.ExportPace(source.AddSession("", Pace{SampleCount: 2048, Interval: interval, Pause: interval}, false, now), time.Time{}, 0)
+		target.StartMeasurement(now)
+		target.AddShortKinds(ShortKinds{Keys: []uint64{0}})
+		session := target.AddSession("", pace, false, now)
+		for range requestCount {
+			target.ObserveRequest(session, Request{ArrivedAt: now, SentAt: now, StartsTransaction: true, HasKey: true})
+			target.ObserveReply(session, now.Add(replyDelay))
+			now = now.Add(replyDelay + pause)
+		}
+		assert.Greater(t, target.GetWaits(now).Longest, requestCount*(replyDelay-interval)/2, "pauses of %s", pause)
+	}
+}
