@@ -9,6 +9,7 @@
 - **Test:** `TestTheAgentsKeyDoesNotReplaceLastInsertID`, and `the agent's key does not show in any reply`, which compares each byte with a direct session on a table without a key.
 - **Cost:** None in a database that has never had such a key. Otherwise one query of the dictionary for each written table after a schema change, and up to two more round trips between the gate and its server for each such insert.
   A prepared statement that reads both `ROW_COUNT()` and `LAST_INSERT_ID()` directly after one gets error 1053.
-- **Found in review:** The gate's `SET` gave a following procedure a `ROW_COUNT()` of 0. The gate now lists the stored programs that read it, at most once a second, and runs such a request first.
+- **Found in review:** The gate's `SET` gave a following procedure a `ROW_COUNT()` of 0. The gate now lists the stored programs that read it, and runs such a request first.
+  A list in each second stalled all sessions for up to 0.34 s with 500 procedures (T66), so it is read twice after each schema change (`TestStoredProgramsAreNotReadAgainBeforeTheNextSchemaChange`).
 - **Left:** The gate cannot act between the statements of a procedure, an event or a request with several (`TestKnownBugTheAgentsKeyReplacesLastInsertIDInAProcedure`). It also leaves an insert through a view or by `EXECUTE`,
   one that calls `LAST_INSERT_ID(n)` or reads the previous statement's diagnostics, and a key of 8fd8432b, which cannot be told from the application's own. By reading, a temporary table that hides such a table by its name is taken for it.

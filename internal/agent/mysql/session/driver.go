@@ -60,6 +60,7 @@ type Server struct {
 	greeting        atomic.Pointer[mysqlwire.Greeting]
 	instrumentation sharedRead[instrumentation]
 	rowCountReaders sharedRead[[]string]
+	insertReaders   readerCache
 	variableFilter  variableFilter
 	// batchQueues has the *batchQueue of each threadQuery.
 	batchQueues sync.Map

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"siteshift.example/siteshift/internal/agent/mysql/session/sqltext"
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
@@ -16,9 +18,41 @@ import (
 // insertIDVariable is the user variable with the saved value. It moves with the session.
 const insertIDVariable = "@siteshift_insert_id"
 
-// InsertClassifier recognizes the requests whose numbers the application must not see.
+// InsertClassifier recognizes the requests whose numbers the application must not see. Each schema change replaces it by an unequal one.
 type InsertClassifier interface {
 	DrawsOwnKey(text, schema string, mode sqltext.Mode) bool
+}
+
+// readerSettlingDelay covers the commit of a schema change, and sharedReadLifetime.
+const readerSettlingDelay = 3 * time.Second
+
+// readerCache has the result of listRowCountReaders, which reads all stored programs, for the lifetime of one classifier.
+type readerCache struct {
+	mutex      sync.Mutex
+	classifier InsertClassifier
+	names      []string
+	// rereadAt is the time of the second and last read, and zero after that.
+	rereadAt time.Time
+}
+
+func (s *Server) getInsertReaders(ctx context.Context, classifier InsertClassifier) ([]string, error) {
+	cache := &s.insertReaders
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	var rereadAt time.Time
+	if cache.classifier != classifier {
+		rereadAt = time.Now().Add(readerSettlingDelay)
+	} else if cache.rereadAt.IsZero() || time.Now().Before(cache.rereadAt) {
+		return cache.names, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	names, err := s.listRowCountReaders(ctx)
+	if err == nil {
+		cache.names = names
+	}
+	cache.classifier, cache.rereadAt = classifier, rereadAt
+	return cache.names, err
 }
 
 // findRequestText returns "" unless the request with payload runs a statement.
@@ -49,7 +83,7 @@ func (s *Session) addInsertIDPrelude(p *script, payload []byte) {
 	switch {
 	case text == "", !state.LacksInsertID && (!s.drawsOwnKey || s.hasSavedInsertID):
 		return
-	case s.prefersDiagnostics(text, payload[0] == mysqlwire.CommandQuery):
+	case s.prefersDiagnostics(classifier, text, payload[0] == mysqlwire.CommandQuery):
 		// A statement that may draw a number of the application ends the validity of the saved value.
 		state.LacksInsertID = state.LacksInsertID && (s.drawsOwnKey || s.isSingleRead(text))
 		s.drawsOwnKey = s.drawsOwnKey && state.LacksInsertID
@@ -68,11 +102,9 @@ func (s *Session) addInsertIDPrelude(p *script, payload []byte) {
 
 // prefersDiagnostics reports whether the request text runs without a prelude, since that would discard diagnostics that it reads.
 // If it would then read a wrong LAST_INSERT_ID(), supplyDiagnostics completes or rejects it instead.
-func (s *Session) prefersDiagnostics(text string, isQuery bool) bool {
+func (s *Session) prefersDiagnostics(classifier InsertClassifier, text string, isQuery bool) bool {
 	if s.rowCount > 0 {
-		ctx, cancel := context.WithTimeout(s.ctx, inspectionTimeout)
-		defer cancel()
-		if readers, err := s.server.listRowCountReaders(ctx); err == nil {
+		if readers, err := s.server.getInsertReaders(s.ctx, classifier); err == nil {
 			s.state.RowCountReaders = readers
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"siteshift.example/siteshift/internal/agent/mysql/session/sqltext"
 	"siteshift.example/siteshift/internal/protocol/mysqlwire"
 	"siteshift.example/siteshift/test/mysql/workload"
@@ -16,6 +18,14 @@ type prefixClassifier string
 
 func (c prefixClassifier) DrawsOwnKey(text, _ string, _ sqltext.Mode) bool {
 	return strings.HasPrefix(text, string(c))
+}
+
+func TestStoredProgramsAreNotReadAgainBeforeTheNextSchemaChange(t *testing.T) {
+	// A query would panic, since the server has no pool.
+	server := &Server{insertReaders: readerCache{classifier: prefixClassifier("INSERT"), names: []string{"reader"}}}
+	names, err := server.getInsertReaders(t.Context(), prefixClassifier("INSERT"))
+	require.NoError(t, err)
+	require.Equal(t, []string{"reader"}, names)
 }
 
 // testInsertID compares a direct session on a table without a key with a gated one on a table with the agent's.
