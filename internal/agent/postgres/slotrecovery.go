@@ -46,9 +46,9 @@ func (e *Engine) recoverSlots(ctx context.Context) {
 	}
 }
 
-// abandonUnmarkedSlots precedes recordStandby, and does nothing unless the replica has been a primary since the last one.
+// abandonUnmarkedSlots precedes a stream. It does nothing unless the replica has been a primary, and no upstream has supplied a later timeline since.
 func (e *Engine) abandonUnmarkedSlots() {
-	if lineage := e.Management.Get().Lineage; lineage.StandbyTimeline != 0 || lineage.Promotion.Timeline == 0 {
+	if lineage := e.Management.Get().Lineage; lineage.Promotion.Timeline == 0 || lineage.ConfirmedStart.Timeline != lineage.Promotion.Timeline {
 		return
 	}
 	if err := e.Slots.AbandonUnmarkedSlots(); err != nil {
