@@ -23,3 +23,5 @@ A model compared a stored generated column on both replicas under 17 combination
 
 An application that keeps writing such a table under its own encryption mode causes copy after copy, until the mode is under `settings`, as the agent's log says. Replaying it would restart the applier twice for each transaction.
 For the open cases, the gate could send a `SAVEPOINT` after the `SET`, whose event has the new values. That was not tried.
+- **Also left (L110, found by a reviewer):** Beside an account statement the zone cannot be read, so the table is only compared. After a failover before that, 6 of 622 rows were wrong.
+  The gate's tracked value could supply the zone, which was not tried. It has no expected-failure test yet.

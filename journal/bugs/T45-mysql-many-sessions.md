@@ -1,4 +1,4 @@
-# T45: 2,500 MySQL sessions on four cores abort every rollback (open)
+# T45: 2,500 MySQL sessions on four cores abort every rollback (open on busy hosts)
 
 - **Found by:** A model tester. Each session sends one request a second and has five prepared statements.
 - **Cause:** MySQL has no `driver.Preparer`. Every session is read inside the hold, and logged in after it.
@@ -17,6 +17,8 @@
 | With all of the above, and 0.4 ms a session added to the first drain's timeout | Ownership returned in 1.7 s. But the logins outlasted the hold: 926 sessions were closed, and a write took 8.9 s. |
 
 The longer timeout is therefore not on main: it turns an abort into closed sessions.
+
+On a quieter host, the reproduction passed once without that timeout: ownership returned in 1.8 s, the longest write took 3.5 s, and no session was closed.
 
 - **Left to try:** Logins at the target before the hold, as PostgreSQL has.
 - **Test:** The reproduction, whose verdict depends on the host's speed. The session tests and `TestDifferential` cover the shared queries.
