@@ -32,37 +32,50 @@ const (
 // recordLatencies measures the traces of each state of the migration, until ctx ends.
 func (l *leader) recordLatencies(ctx context.Context) {
 	var routingVersion uint64
+	var owners []domain.Site
 	changedAt, dueAge := time.Now(), minLatencyInterval
 	for wakeup.WaitForChange(ctx, time.Second) {
-		state := l.views.GetLatest().State
+		current := l.views.GetLatest()
+		state, previousOwners := current.State, owners
+		owners = l.listOwners(current)
 		isMoving := slices.ContainsFunc(state.Migration.Operations, func(operation rollout.Operation) bool {
 			return operation.Phase == rollout.PhaseCutover || operation.Phase == rollout.PhaseReturn
 		})
-		if isMoving || state.RoutingVersion != routingVersion || state.Migration.Plan == nil {
+		if isMoving || state.RoutingVersion != routingVersion || !slices.Equal(owners, previousOwners) || state.Migration.Plan == nil {
 			routingVersion, changedAt, dueAge = state.RoutingVersion, time.Now(), minLatencyInterval
 		}
 		if age := time.Since(changedAt); age >= dueAge {
 			dueAge = age + min(age, maxLatencyInterval)
-			if err := l.recordLatency(ctx, state, age-api.WarmUpPeriod); err != nil && !errors.Is(err, intake.ErrNoTraffic) && ctx.Err() == nil {
+			if err := l.recordLatency(ctx, current, age-api.WarmUpPeriod); err != nil && !errors.Is(err, intake.ErrNoTraffic) && ctx.Err() == nil {
 				slog.Warn("the latency of the current state was not recorded", "error", err)
 			}
 		}
 	}
 }
 
-func (l *leader) recordLatency(ctx context.Context, state rollout.SiteState, maxAge time.Duration) (err error) {
+// listOwners returns the site of each resource of the inventory.
+func (l *leader) listOwners(current *view.View) (owners []domain.Site) {
+	machine := l.getMachine()
+	for _, resource := range machine.Inventory.Resources {
+		owners = append(owners, machine.GetRoute(current.Records, resource.Name).Site)
+	}
+	return owners
+}
+
+func (l *leader) recordLatency(ctx context.Context, current *view.View, maxAge time.Duration) (err error) {
 	defer recoverFromSpans(&err)
-	plan := state.Migration.Plan.ApplyCorrections(state.Migration.Affinity)
+	state := current.State
+	placement := l.getMachine().GetPlacement(state, rollout.Observation{Records: current.Records})
 	sample := l.gatherTraffic(ctx, maxAge)
 	if l.views.GetLatest().State.RoutingVersion != state.RoutingVersion {
 		return nil
 	}
-	roundTripTime := cmp.Or(cmp.Or(plan.Basis, &domain.PlanBasis{}).RoundTripTime, assumedRoundTripTime)
+	roundTripTime := cmp.Or(cmp.Or(placement.Plan.Basis, &domain.PlanBasis{}).RoundTripTime, assumedRoundTripTime)
 	advanceOrder := map[string]uint64{}
 	for name, batch := range state.Migration.Batches {
 		advanceOrder[name] = batch.RaisedRoutingVersion
 	}
-	measured, err := sample.CompareLatencies(l.getInventory(), plan, state.GetWeights(), advanceOrder, roundTripTime)
+	measured, err := sample.CompareLatencies(l.getInventory(), placement.Plan, placement.Weights, advanceOrder, roundTripTime)
 	if err != nil {
 		return err
 	}

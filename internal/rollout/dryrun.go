@@ -32,6 +32,10 @@ func isRollbackDryRun(command api.Command) bool {
 	return command.Kind == api.CommandRollback && command.DryRun
 }
 
+// SeparateBatchPrefix and the name of a resource name the batch that it has to itself in a Placement. No batch of a plan has
+// a control character in its name.
+const SeparateBatchPrefix = "\x00"
+
 // Placement is a state of the migration, in the form that the planner prices.
 type Placement struct {
 	Name    string
@@ -53,18 +57,28 @@ type projector struct {
 	owners  map[string]domain.Site
 }
 
-// ProjectCommands returns the effects of commands if each of them succeeded, in order.
-func (m Machine) ProjectCommands(site SiteState, commands []api.Command, observation Observation) ([]Projection, error) {
-	if len(commands) > maxBatchCount {
-		return nil, fmt.Errorf("the request has %d commands, expected at most %d", len(commands), maxBatchCount)
-	}
-	p := projector{change: m.beginChange(site, observation), weights: site.GetWeights(), owners: map[string]domain.Site{}}
+func (m Machine) newProjector(site SiteState, observation Observation) *projector {
+	p := &projector{change: m.beginChange(site, observation), weights: site.GetWeights(), owners: map[string]domain.Site{}}
 	if p.state.Plan != nil {
 		p.plan = p.state.Plan.ApplyCorrections(p.state.Affinity)
 	}
 	for _, resource := range m.Inventory.Resources {
 		p.owners[resource.Name] = m.GetRoute(p.Records, resource.Name).Site
 	}
+	return p
+}
+
+// GetPlacement returns the current state of the migration. It uses only the Records of observation.
+func (m Machine) GetPlacement(site SiteState, observation Observation) Placement {
+	return m.newProjector(site, observation).buildPlacement("current")
+}
+
+// ProjectCommands returns the effects of commands if each of them succeeded, in order.
+func (m Machine) ProjectCommands(site SiteState, commands []api.Command, observation Observation) ([]Projection, error) {
+	if len(commands) > maxBatchCount {
+		return nil, fmt.Errorf("the request has %d commands, expected at most %d", len(commands), maxBatchCount)
+	}
+	p := m.newProjector(site, observation)
 	var projections []Projection
 	for _, command := range commands {
 		command.ID = "projection"
@@ -122,8 +136,7 @@ func (p *projector) buildPlacement(name string) Placement {
 		if isAtTarget == (p.weights[batchName] == fullWeight) {
 			continue
 		}
-		// No batch of a plan has a control character in its name.
-		separate := domain.Batch{Name: "\x00" + resource.Name, Members: slices.Concat([]string{resource.Name}, resource.GraphNodes)}
+		separate := domain.Batch{Name: SeparateBatchPrefix + resource.Name, Members: slices.Concat([]string{resource.Name}, resource.GraphNodes)}
 		if index := slices.IndexFunc(batches, func(batch domain.Batch) bool { return batch.Name == batchName }); index >= 0 {
 			batches[index].Members = slices.DeleteFunc(slices.Clone(batches[index].Members), func(member string) bool {
 				return slices.Contains(separate.Members, member)

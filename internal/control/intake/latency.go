@@ -13,6 +13,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/rollout"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 	maxStateRouteCount    = 12
 	maxBaselineRouteCount = 200
 	maxLatencyStateCount  = 64
+	returnSuffix          = " again"
 )
 
 // CompareLatencies returns the measured and the predicted latency of the client routes, for a sample
@@ -74,13 +76,18 @@ func rankRoute(route api.RouteLatency) []float64 {
 	return rank
 }
 
-// nameState names weights by their shifting batches, or else by the last moved one.
+// nameState names weights by their shifting batches, or else by the last moved one. It adds the resources that
+// are not where the weights imply, which have separate batches in the plan of a rollout.Placement.
 func nameState(plan domain.Plan, weights map[string]domain.Weight, advanceOrder map[string]uint64) api.StateLatency {
-	var begun, shifting []string
+	var begun, shifting, separate []string
 	var lastMoved string
 	var lastOrder uint64
 	for _, batch := range plan.Batches {
 		weight := weights[batch.Name]
+		if resource, isSeparate := strings.CutPrefix(batch.Name, rollout.SeparateBatchPrefix); isSeparate {
+			begun, separate = append(begun, batch.Name), append(separate, resource)
+			continue
+		}
 		if weight == 0 {
 			continue
 		}
@@ -92,10 +99,11 @@ func nameState(plan domain.Plan, weights map[string]domain.Weight, advanceOrder 
 			lastMoved, lastOrder = stage, advanceOrder[batch.Name]
 		}
 	}
-	return api.StateLatency{
-		ID:   fmt.Sprintf("%016x", xxhash.Sum64String(strings.Join(begun, "\x00"))),
-		Name: fmt.Sprintf("%.200s", cmp.Or(strings.Join(shifting, ", "), lastMoved, api.BaselineState)),
+	name := cmp.Or(strings.Join(shifting, ", "), lastMoved, api.BaselineState)
+	if len(separate) > 0 {
+		name += " except " + strings.Join(separate, ", ")
 	}
+	return api.StateLatency{ID: fmt.Sprintf("%016x", xxhash.Sum64String(strings.Join(begun, "\x00"))), Name: fmt.Sprintf("%.200s", name)}
 }
 
 // summarizeDurations needs at least two durations. It also returns the standard error of the mean.
@@ -115,10 +123,15 @@ func summarizeDurations(durations []time.Duration) (_ api.LatencySummary, standa
 	}, convertToMilliseconds(math.Sqrt(variance / count))
 }
 
-// AddStateLatency appends measured in place of an earlier measurement of its state. Past the limit it
+// AddStateLatency appends measured in place of an earlier measurement of its state. A return to a state other than
+// the baseline is a state of its own, so that the step which first reached it keeps its figures. Past the limit it
 // drops the oldest state other than the baseline.
 func AddStateLatency(states []api.StateLatency, measured api.StateLatency) []api.StateLatency {
 	AttachBaselines(states)
+	index := slices.IndexFunc(states, func(state api.StateLatency) bool { return state.ID == measured.ID })
+	if index >= 0 && index < len(states)-1 && measured.Name != api.BaselineState {
+		measured.ID, measured.Name = measured.ID+returnSuffix, measured.Name+returnSuffix
+	}
 	if len(states) > 0 {
 		attachPrevious(&measured, states[len(states)-1])
 	}

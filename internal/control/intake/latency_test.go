@@ -11,6 +11,8 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
+	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/internal/rollout"
 )
 
 func TestLatenciesAreComparedWithoutTheIngressHopAndWithoutRareRoutes(t *testing.T) {
@@ -92,4 +94,39 @@ func TestStateIsNamedAfterTheBatchThatMovedLast(t *testing.T) {
 	plan := domain.Plan{Batches: []domain.Batch{{Name: "shop"}, {Name: "rest"}}}
 	state := nameState(plan, map[string]domain.Weight{"shop": 100, "rest": 100}, map[string]uint64{"shop": 9, "rest": 4})
 	require.Equal(t, "shop@100", state.Name)
+}
+
+func TestARollbackKeepsTheFiguresOfTheStepThatFirstReachedItsState(t *testing.T) {
+	var states []api.StateLatency
+	for mean, name := range []string{"shop@20", "shop@100", "rest@5", "shop@100", "shop@100"} {
+		route := api.RouteLatency{Route: "checkout", Measured: api.LatencySummary{MeanMilliseconds: float64(mean)}}
+		states = AddStateLatency(states, api.StateLatency{ID: name, Name: name, Routes: []api.RouteLatency{route}})
+	}
+	var steps []string
+	for _, state := range states[1:] {
+		route := state.Routes[0]
+		steps = append(steps, fmt.Sprintf("%s from %s: %v to %v", state.Name, state.PreviousName, route.Previous.MeanMilliseconds, route.Measured.MeanMilliseconds))
+	}
+	require.Equal(t, []string{"shop@100 from shop@20: 0 to 1", "rest@5 from shop@100: 1 to 2", "shop@100 again from rest@5: 2 to 4"}, steps)
+}
+
+func TestASplitBatchIsNotTheBaseline(t *testing.T) {
+	node := startNode(t, "first")
+	node.exportTrees(t, "30x shop/browse(orders-db)")
+	sample := gatherSample(t, maxBucketByteCount, node.apiAddress)
+	inv := &inventory.Inventory{SourceSite: "north", TargetSite: "ridge", Resources: []inventory.Resource{{Name: "orders-db", Kind: domain.KindPostgres}}}
+	site := rollout.SiteState{Migration: rollout.State{Plan: &domain.Plan{Batches: []domain.Batch{{Name: "shop", Members: []string{"shop", "orders-db"}}}}}}
+	measureState := func(owner domain.Site) api.StateLatency {
+		record := ownership.NewRecord(true)
+		record.Epoch = 2
+		records := map[domain.Site]map[string]ownership.Record{owner: {"orders-db": record}}
+		placement := rollout.Machine{Inventory: inv, Site: "north"}.GetPlacement(site, rollout.Observation{Records: records})
+		state, err := sample.CompareLatencies(inv, placement.Plan, placement.Weights, nil, 10*time.Millisecond)
+		require.NoError(t, err)
+		return state
+	}
+	baseline, split := measureState("north"), measureState("ridge")
+	require.Equal(t, []string{api.BaselineState, "start except orders-db"}, []string{baseline.Name, split.Name})
+	require.NotEqual(t, baseline.ID, split.ID)
+	require.InDelta(t, 10, split.Routes[0].PredictedAdded.MeanMilliseconds, 0.001)
 }
