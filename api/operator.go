@@ -312,6 +312,8 @@ type BatchStatus struct {
 	// RollbackCause is the failed analysis that rolled the batch back, until the next advance or rollback.
 	RollbackCause     string `json:"rollback_cause,omitempty"`
 	HasRunningCommand bool   `json:"has_running_command,omitempty"`
+	// CapacityProblems would decline the next step. Only the forecast reads them, on the node that has built the status.
+	CapacityProblems []string `json:"-"`
 	BatchRouting
 	Resources  []string `json:"resources,omitempty"`
 	Blocker    string   `json:"blocker,omitempty"`

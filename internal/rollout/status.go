@@ -99,6 +99,9 @@ func (c *change) describeBatch(name string, weight domain.Weight, isRejoining ma
 	}
 	if c.isLinkUp() {
 		status.EffectiveWeight, status.EffectiveWeightReason = describeEffectiveWeight(c.sumTraffic(name))
+		if weight < fullWeight {
+			status.CapacityProblems = c.findCapacityProblems(name, c.Inventory.TargetSite, c.getNextStage(weight))
+		}
 	}
 	expectedOwner := c.Inventory.SourceSite
 	switch weight {
@@ -134,6 +137,8 @@ func (c *change) describeBatch(name string, weight domain.Weight, isRejoining ma
 		if status.Blocker == "" {
 			status.Blocker = fmt.Sprintf("site %s does not own %s", expectedOwner, joinNames(away))
 		}
+	case c.state.GetLostSite() != "":
+		// No batch moves until that site has rejoined, which the problem of the takeover says.
 	case !c.isLinkUp() && (weight == 0 || weight == fullWeight || status.RollbackHazard != ""):
 		status.NextAction = "restore the link"
 	case !c.isLinkUp():

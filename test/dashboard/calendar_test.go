@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,5 +58,28 @@ func TestFailedAdvanceIsReviewedAndRepeatedInItsDialog(t *testing.T) {
 			p.waitForText("dialog pre", "--to 100 --reason CHG-1$")
 			p.confirmDialog("later-digest")
 		})
+	}
+}
+
+func TestCalendarNamesWhatWouldDeclineTheNextStep(t *testing.T) {
+	backend := generateBackend("")
+	p := openGeneratedPage(t, backend)
+	p.openView("calendar")
+	row := "[data-key='Next to move'] " + selectRow("checkout")
+	p.waitForText(row, " nothing$")
+	healthy := backend.status
+	for expected, addBlocker := range map[string]func(status *api.Status){
+		"the migration is paused":           func(status *api.Status) { status.Mode = api.ModePaused },
+		"the sites cannot reach each other": func(status *api.Status) { status.IsLinkUp = false },
+		"cart has 0 healthy instances": func(status *api.Status) {
+			status.Batches = slices.Clone(status.Batches)
+			status.Batches[movedBatchCount].CapacityProblems = []string{"cart has 0 healthy instances"}
+		},
+	} {
+		backend.silence.Lock()
+		backend.status = healthy
+		addBlocker(&backend.status)
+		backend.silence.Unlock()
+		p.waitForText(row, "00:00 "+expected)
 	}
 }

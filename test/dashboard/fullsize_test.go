@@ -193,10 +193,34 @@ func TestRollbackDialogConfirmsNoResourceThatMovedAfterItOpened(t *testing.T) {
 	backend.status.Resources[movedBatchCount*resourcesPerBatch].Owner = "ridge"
 	backend.silence.Unlock()
 	p.waitForText("dialog", "(?s)No resource changes its owner.*ridge has taken over")
+	require.Equal(t, 1, p.countElements("dialog button[name=confirm]:disabled"), "the rollback would split the batch")
 	p.clickElement("dialog button[name=dry_run]")
 	p.waitForText("dialog [aria-live]", regexp.QuoteMeta("confirmed []string{}"))
 	p.clickElement("dialog input[name=returns_all]")
 	p.waitForText("dialog", "will move to north")
 	p.confirmDialog("^done")
 	p.waitForText("dialog [aria-live]", regexp.QuoteMeta("confirmed []string(nil)"))
+}
+
+func TestTakeoverAndItsLossesAreShownUntilTheLostSiteHasRejoined(t *testing.T) {
+	backend := generateBackend("")
+	backend.status.IsLinkUp, backend.status.Takeover = false, &api.TakeoverReport{LostSite: "north", Survivor: "ridge", Resources: []api.ResourceTakeover{
+		{Name: "orders", Loss: api.LossRecentWrites, CompleteUntil: generatedTime, LosesUnloggedTables: true},
+		{Name: "carts", Loss: api.LossCacheContents}, {Name: "ledger", Loss: api.LossNone},
+		{Name: "users", Loss: api.LossUnavailable, Blocker: "it has no copy"},
+	}}
+	p := openGeneratedPage(t, backend)
+	requireTakeover := func() {
+		require.Regexp(t, "^Site ridge has taken over from north, which has not rejoined. [^.]*.$", p.readText("#banners"))
+		require.Regexp(t, "nothing is lost of 1 resource .* orders writes confirmed after 2027-02-01T00:00:00.000Z, and the contents of its unlogged .* "+
+			"carts its contents.* users not taken over: it has no copy$", p.readText("[data-key=Takeover]"))
+		require.Regexp(t, "^north source site taken over .* 0 of 1,800 services", p.readText(".site-panel:first-child"))
+	}
+	requireTakeover()
+	p.saveScreenshot("takeover")
+	backend.silence.Lock()
+	backend.status.IsLinkUp = true
+	backend.silence.Unlock()
+	p.waitForText(".link-panel", "link up")
+	requireTakeover()
 }

@@ -101,7 +101,7 @@ func (d diagnoser) diagnoseRouting(batch api.BatchStatus) {
 
 // findRepairAction returns the next action of an earlier problem that explains why the calls of batch fail or spill over.
 func (d diagnoser) findRepairAction(batch api.BatchStatus) string {
-	if d.isLinkDown() {
+	if d.needsLinkRepair() {
 		return "restore the link"
 	}
 	causes := []api.ProblemKind{api.ProblemProxiesDown, api.ProblemResourceNotWritable, api.ProblemServiceDown}
@@ -131,7 +131,7 @@ func (d diagnoser) diagnoseTraffic(batch *api.BatchStatus) {
 	isRollbackAdvised := batch.Weight > 0 && batch.RollbackHazard == "" && !d.IsFinalized && d.Takeover == nil && batch.State != api.BatchFinalized && !isSourceFailing
 	if len(failures) > 0 {
 		nextAction := d.findRepairAction(*batch)
-		if d.isLinkDown() {
+		if d.needsLinkRepair() {
 			nextAction = cmp.Or(batch.NextAction, "restore the link")
 		} else if isRollbackAdvised {
 			nextAction = "run " + formatRollback(batch.Name)

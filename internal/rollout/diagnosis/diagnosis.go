@@ -88,6 +88,9 @@ func (d diagnoser) addProblem(problem api.Problem) {
 
 func (d diagnoser) isLinkDown() bool { return !d.IsLinkUp && !d.IsFinalized }
 
+// needsLinkRepair is false after a takeover, since no call needs the lost site.
+func (d diagnoser) needsLinkRepair() bool { return d.isLinkDown() && d.Takeover == nil }
+
 func joinNames(names []string) string { return domain.JoinNames(names, maxListedNames) }
 
 // formatSubject returns the start of a title, such as "resource orders is" or "2 resources are".

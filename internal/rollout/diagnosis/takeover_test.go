@@ -21,3 +21,14 @@ func TestEveryProblemOfATakeoverLeadsToTheRejoin(t *testing.T) {
 		}
 	}
 }
+
+func TestFailingCallsAfterATakeoverAreNotBlamedOnTheLink(t *testing.T) {
+	status := buildHealthyStatus()
+	status.IsLinkUp, status.Takeover = false, &api.TakeoverReport{LostSite: "ridge", Survivor: "north"}
+	status.Sites[0].RecentTraffic = map[string]api.RecentTraffic{"shop": {Source: api.OutcomeCount{RequestCount: 9, ErrorCount: 9}, SpilloverCount: 9}}
+	DiagnoseStatus(status)
+	require.Len(t, status.Problems, 3)
+	for _, problem := range status.Problems {
+		require.NotContains(t, problem.NextAction, "restore the link", problem.Title)
+	}
+}

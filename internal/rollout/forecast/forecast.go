@@ -43,6 +43,7 @@ func BuildForecast(inv *inventory.Inventory, plan domain.Plan, status *api.Statu
 	for index, batch := range status.Batches {
 		dated := api.BatchForecast{Name: batch.Name, Owners: owners.ListOwners(plan.Batches[index].Members...)}
 		if batch.State != api.BatchMoved && batch.State != api.BatchFinalized {
+			dated.Blockers = listStepBlockers(status, batch)
 			f.scheduleBatch(batch, &dated)
 		}
 		f.Batches = append(f.Batches, dated)
@@ -52,10 +53,23 @@ func BuildForecast(inv *inventory.Inventory, plan domain.Plan, status *api.Statu
 
 func selectLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
-func (f *forecaster) scheduleBatch(batch api.BatchStatus, dated *api.BatchForecast) {
+// listStepBlockers returns what would stop the next step of batch now, apart from the calendar, its resources and other batches.
+func listStepBlockers(status *api.Status, batch api.BatchStatus) (blockers []string) {
 	if batch.Blocker != "" {
-		dated.Blockers = append(dated.Blockers, batch.Blocker)
+		blockers = append(blockers, batch.Blocker)
 	}
+	if status.Takeover != nil {
+		blockers = append(blockers, fmt.Sprintf("site %s has been taken over", status.Takeover.LostSite))
+	} else if !status.IsLinkUp {
+		blockers = append(blockers, "the sites cannot reach each other")
+	}
+	if status.Mode == api.ModePaused {
+		blockers = append(blockers, "the migration is paused")
+	}
+	return append(blockers, batch.CapacityProblems...)
+}
+
+func (f *forecaster) scheduleBatch(batch api.BatchStatus, dated *api.BatchForecast) {
 	readyAt := selectLatest(f.Time, f.inv.Planning.Calendar.Start.GetStart())
 	if batch.Weight > 0 {
 		readyAt = selectLatest(f.Time, batch.RaisedAt.Add(f.inv.GetPlannedSoak(batch.Weight)))

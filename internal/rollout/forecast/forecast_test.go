@@ -19,6 +19,7 @@ func TestForecastFollowsSoaksCopiesFreezesAndConflicts(t *testing.T) {
 	}}}
 	managed := []api.ReplicaStatus{{Management: api.ManagementManaged, Copies: []api.CopyStatus{{RemainingTime: 5 * day}}}}
 	status := &api.Status{
+		IsLinkUp: true,
 		Batches: []api.BatchStatus{
 			{Name: "moved", Weight: 100, State: api.BatchMoved}, {Name: "shifting", Weight: 20, RaisedAt: getDay(10)},
 			{Name: "copied", Resources: []string{"orders"}}, {Name: "dependent"}, {Name: "unadopted", Resources: []string{"users"}},

@@ -153,6 +153,8 @@ export class CommandDialog {
     const verb = isRollback ? 'Roll back' : 'Advance';
     const isBlocked = isLocked || (this.#status.isStale && !isRollback);
     const hazard = this.#getHazard(command);
+    const wouldSplitBatch = command.confirmed_resources !== undefined && this.#listResourcesAwayFrom(0).some((name) => !command.confirmed_resources.includes(name));
+    const isUnconfirmed = wouldSplitBatch || (hazard !== undefined && !command.accepts_outage);
     const hasFailed = run?.result !== undefined && run.result.outcome !== 'done' && !run.isRunning;
     const needsReview = hasFailed && (isSubmitted || (!isRollback && this.#batch.digest !== this.#batchDigest));
     return h('form',
@@ -166,7 +168,7 @@ export class CommandDialog {
           h('button.solid.active', { type: 'button', name: 'retry' }, 'Review and try again'),
         !isSubmitted && !needsReview && [
           h('button', { type: 'button', name: 'dry_run', disabled: isBlocked || Boolean(command.approved_actor) }, 'Dry run'),
-          h(`button.solid.${isRollback ? 'critical' : 'active'}`, { type: 'button', name: 'confirm', disabled: isBlocked || (hazard !== undefined && !command.accepts_outage) },
+          h(`button.solid.${isRollback ? 'critical' : 'active'}`, { type: 'button', name: 'confirm', disabled: isBlocked || isUnconfirmed },
             command.approved_actor ? `Approve for ${command.approved_actor}` : `${verb} to ${command.weight}%`),
         ]));
   }
@@ -199,7 +201,7 @@ export class CommandDialog {
           h('strong', `${formatNames(moving)} will move to ${destination}`), status.link_up ? ', with writes held for at most 5 s.' : ' only once the link is restored.',
         ]),
       movedSinceOpening.length > 0 && h('div.notice.warning', { 'data-key': 'moved' },
-        h('p', `Since this dialog was opened, ${sites[1]} has taken over ${formatNames(movedSinceOpening)}.`),
+        h('p', `Since this dialog was opened, ${sites[1]} has taken over ${formatNames(movedSinceOpening)}. Returning only the services would split the batch.`),
         h('label.inline', h('input', { type: 'checkbox', name: 'returns_all' }), `Return every resource to ${sites[0]}`)),
       this.#status.isStale && h('p.notice.warning', 'This page has stale data. The batch may be in another state now.'),
       hazard !== undefined && h('div.notice.critical', { 'data-key': 'hazard' },

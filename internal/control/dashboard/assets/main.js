@@ -73,10 +73,11 @@ function renderTab(tab, isCurrent, model) {
 function listBanners(model) {
   const cause = status.error ? `Cause: ${status.error}.` : 'The control nodes have not answered yet.';
   if (!model) return status.error ? [['critical', 'No data.', cause]] : [];
-  const { link_up: isLinkUp, finalized: isFinalized, source_dark: isSourceRefusing, mode } = model.status;
+  const { link_up: isLinkUp, finalized: isFinalized, source_dark: isSourceRefusing, mode, takeover } = model.status;
   return [
     status.isStale && ['critical', `Stale data, from ${formatAge(status.updatedAt)} ago.`, `Nothing below has been updated since ${formatTime(status.updatedAt)} UTC. ${cause}`],
-    !isLinkUp && !isFinalized && ['critical', 'The sites cannot reach each other.', 'Replica health, instances and calls across the link cover only one site.'],
+    takeover && !isFinalized && ['critical', `Site ${takeover.survivor} has taken over from ${takeover.lost_site}, which has not rejoined.`, 'The overview shows what may be lost.'],
+    !isLinkUp && !isFinalized && !takeover && ['critical', 'The sites cannot reach each other.', 'Replica health, instances and calls across the link cover only one site.'],
     isSourceRefusing && !isFinalized && ['warning', `Site ${model.sites[0]} refuses traffic for a rehearsal.`, '`siteshift rehearse stop` ends it.'],
     mode && ['warning', `The migration is ${mode}.`, mode === 'paused' ? 'No advance takes its next step until `siteshift migrate resume`.' : ''],
     isFinalized && ['good', 'The migration is finalized.', `Site ${model.sites[0]} is closed.`],

@@ -18,7 +18,7 @@ export function buildModel({ status, caller, may_command: mayCommand }, previous
   const { problems } = status;
   const problemOfService = new Map(problems.toReversed().flatMap((problem) => (problem.services ?? []).map((name) => [name, problem])));
   const services = (overview.services ?? [])
-    .map((service) => describeService(service, weights.get(service.batch) ?? 0, problemOfService.get(service.name), sites, status.finalized));
+    .map((service) => describeService(service, weights.get(service.batch) ?? 0, problemOfService.get(service.name), sites, status));
   const batchOfCallee = new Map([...services, ...resources].map((member) => [member.name, member.batch]));
   const crossings = (overview.link.crossings ?? [])
     .map((crossing) => ({ ...crossing, batch: batchOfCallee.get(crossing.callee) }))
@@ -46,8 +46,11 @@ function describeResource(resource, batch, isFinalized) {
   };
 }
 
-function describeService(service, weight, problem, sites, isFinalized) {
-  const servingSites = sites.filter((site, index) => (index === 0 ? weight < 100 && !isFinalized : weight > 0 || service.runs_at_both_sites));
+function describeService(service, weight, problem, sites, { finalized: isFinalized, takeover }) {
+  const isServing = (site, index) => (index === 0 ? weight < 100 && !isFinalized : weight > 0 || service.runs_at_both_sites);
+  // A takeover toward the source site leaves only the finalized batches at 100.
+  const isTakenOver = (site, index) => site === takeover.survivor && (index === 1 || weight < 100);
+  const servingSites = sites.filter(takeover ? isTakenOver : isServing);
   const condition = problem && { severity: problem.severity, label: `${problem.kind === 'ServiceDown' ? 'down' : 'degraded'} at ${problem.site}` };
   return { ...service, weight, servingSites, condition };
 }

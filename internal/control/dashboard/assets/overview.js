@@ -9,6 +9,7 @@ import { renderLatestLatency } from './latency.js';
 import { renderProblems } from './problems.js';
 import { renderSeeding } from './resources.js';
 import { renderSites } from './sites.js';
+import { renderTakeover } from './takeover.js';
 
 const summaryLength = 6;
 
@@ -17,6 +18,7 @@ export function renderOverview(context) {
   if (route.query) return renderBatchList(context);
   return [
     renderProblems(model.problems),
+    renderTakeover(model),
     renderRunningCommands(model.commands),
     renderSites(model),
     renderFeedNotice(audit, 'The log of analyses and handoffs'),

@@ -23,6 +23,7 @@ function renderSitePanel(model, siteIndex) {
   return h(`div.site-panel.${getSiteClass(model, site)}`,
     h('div.site-head', h('h2', site), h('span.muted', siteIndex === 0 ? 'source site' : 'target site'),
       siteIndex === 0 && status.finalized && renderBadge('neutral', 'closed'),
+      status.takeover?.lost_site === site && renderBadge('critical', 'taken over'),
       status.home_site === site && renderBadge('neutral', 'home', 'This site writes the migration state')),
     h('div.figures',
       renderFigure(model.batches, (batch) => getShare(batch) > 0, 'batches'),
