@@ -78,13 +78,24 @@ func (r *replica) inspectSwitchover(ctx context.Context, terminatesSessions bool
 	if err := r.checkSwitchover(ctx); err != nil {
 		return nil, err
 	}
-	result := ownership.HandoffResult{Outcome: ownership.OutcomeReady}
+	var result ownership.HandoffResult
 	// The host that is being evacuated may be too slow to wait for.
 	r.inspectSessions(budget.WithUrgency(ctx), ownership.HandoffOrder{TerminateStragglers: terminatesSessions}, &result)
-	if result.Outcome != ownership.OutcomeReady {
-		return result.Sessions, errors.New("a session would not let the primary drain; end it, or add --terminate-sessions")
+	return result.Sessions, checkSessionsCanFollow(result.Sessions, terminatesSessions)
+}
+
+// checkSessionsCanFollow is stricter than a handoff, which closes a session whose state cannot move.
+func checkSessionsCanFollow(sessions []domain.SessionReport, terminatesSessions bool) error {
+	for _, session := range sessions {
+		switch {
+		case terminatesSessions:
+		case session.Effect == domain.SessionBlocks:
+			return errors.New("a session would not let the primary drain; end it, or add --terminate-sessions")
+		case session.Effect == domain.SessionWillClose:
+			return errors.New("a session has state that cannot move; end it, or add --terminate-sessions")
+		}
 	}
-	return result.Sessions, nil
+	return nil
 }
 
 // runReportedSwitchover is runSwitchover, and also returns the sessions that it has affected. It must run in changeReplica.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -30,5 +31,15 @@ func TestOnlyAnAbortedSwitchoverIsRepeated(t *testing.T) {
 				require.Len(t, results, attemptCount)
 			})
 		})
+	}
+}
+
+func TestASessionThatWouldBeClosedDeclinesAnEvacuation(t *testing.T) {
+	for effect, isDeclined := range map[domain.SessionEffect]bool{
+		domain.SessionBlocks: true, domain.SessionWillClose: true, domain.SessionDelays: false, domain.SessionInterrupted: false, domain.SessionAtRisk: false,
+	} {
+		sessions := []domain.SessionReport{{Effect: domain.SessionDelays}, {Effect: effect}}
+		require.Equal(t, isDeclined, checkSessionsCanFollow(sessions, false) != nil, effect)
+		require.NoError(t, checkSessionsCanFollow(sessions, true), effect)
 	}
 }

@@ -31,7 +31,7 @@ func newEvacuateCommand(output *printer) *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "check that each primary can move, and change nothing")
-	command.Flags().BoolVar(&request.TerminateSessions, "terminate-sessions", false, "close the sessions that would block the move, instead of declining")
+	command.Flags().BoolVar(&request.TerminateSessions, "terminate-sessions", false, "close the sessions that would block the move or cannot follow it, instead of declining")
 	return command
 }
 
