@@ -80,9 +80,9 @@ func TestARestrictionEndsTheWaitOfACutoverForATransaction(t *testing.T) {
 			}
 			c.hasLongTransaction, command.TransactionTimeout = true, new(time.Hour)
 			commandID := c.submitCommand(north, command)
-			c.runFor(5 * time.Minute)
-			applyRestriction(c)
 			c.runFor(time.Minute)
+			applyRestriction(c)
+			c.runFor(10 * time.Second)
 			c.hasLongTransaction = false
 			result := c.waitForResult(commandID)
 			require.Equal(t, expectedOutcome, result.Outcome, result.Reason)
