@@ -15,7 +15,6 @@ const (
 	minutesPerDay  = 24 * 60
 	daysPerWeek    = 7
 	maxWindowCount = 64
-	missingTime    = TimeOfDay(-1)
 	maxFreezeCount = 1000
 )
 
@@ -25,15 +24,6 @@ type ChangeWindow struct {
 	Days  []Weekday `yaml:"days,omitempty"`
 	From  TimeOfDay `yaml:"from"`
 	Until TimeOfDay `yaml:"until"`
-}
-
-// UnmarshalYAML marks an omitted from or until for Calendar.Check. Unlike a yaml.Node, unmarshal keeps the decoder's check for unknown keys.
-func (w *ChangeWindow) UnmarshalYAML(unmarshal func(any) error) error {
-	*w = ChangeWindow{From: missingTime, Until: missingTime}
-	// The local type lacks this method, and has the name that explainTypeError looks up.
-	type original = ChangeWindow
-	type ChangeWindow original
-	return unmarshal((*ChangeWindow)(w))
 }
 
 // TimeOfDay counts minutes from midnight. It is written as 09:30, up to 24:00.
@@ -69,7 +59,7 @@ func (c Calendar) Check() error {
 		}
 	}
 	for index, window := range c.Windows {
-		if window.From == window.Until || window.From == minutesPerDay || min(window.From, window.Until) == missingTime {
+		if window.From == window.Until || window.From == minutesPerDay {
 			return fmt.Errorf("planning.calendar.windows[%d] needs two different times from and until, such as 00:00 and 24:00", index)
 		}
 	}

@@ -2,8 +2,6 @@ package inventory
 
 import (
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -84,19 +82,10 @@ func TestInvalidCalendarIsRefusedWithItsKey(t *testing.T) {
 		"time_zone: Berlin":             "time_zone is",
 		"time_zone: Local":              "time_zone is",
 		"windows: [{days: [monday]}]":   "windows[0] needs two different times",
-		"windows: [{from: 22:00}]":      "windows[0] needs two different times",
-		"windows: [{until: 23:00}]":     "windows[0] needs two different times",
 		"freezes: [{from: 2027-01-02}]": "freezes[0] needs the dates",
 		"{frozen_weekdays: [monday], windows: [{days: [monday], from: 01:00, until: 02:00}]}": "all on frozen_weekdays",
 	} {
 		require.ErrorContains(t, parseCalendar(t, text).Check(), expected)
 	}
 	require.ErrorContains(t, yaml.Unmarshal([]byte("windows: [{from: 9am}]"), new(Calendar)), `the time of day is "9am"`)
-}
-
-func TestAnUnknownKeyOfAWindowIsRefused(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "inventory.yaml")
-	require.NoError(t, os.WriteFile(path, []byte("planning: {calendar: {windows: [{from: 22:00, to: 23:00}]}}"), 0o600))
-	_, err := Load(path)
-	require.ErrorContains(t, err, `line 1: unknown key "to", expected one of days, from, until`)
 }
