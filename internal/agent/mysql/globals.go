@@ -185,6 +185,8 @@ func (e *Engine) persistChangedGlobals(ctx context.Context) error {
 		return err
 	}
 	values := e.selectChangedGlobals(e.log.Load().GetProperties())
+	// The collation implies it. A persisted character set applies before that, and conflicts with the option file's collation.
+	delete(values, "character_set_server")
 	if len(values) == 0 && !files.IsPresent(e.getPath(persistedFileName)) {
 		return nil
 	}

@@ -1,0 +1,6 @@
+# H182: no server started at a detach after `SET GLOBAL character_set_server`
+
+- **Found by:** A model reviewer, in the fix of [W100](W100-mysql-detach-dropped-globals.md), before any release.
+- **Cause:** A server applies a persisted character set as an option, and then refuses the option file's collation.
+- **Fix:** Only the collation is persisted, which implies the character set.
+- **Test:** `TestARenamedTableKeepsItsCounterAndADetachKeepsGlobalValues`.
