@@ -112,3 +112,24 @@ It also read a0c37a67: `enableClientTLS` moved unchanged, and the MySQL lab's se
 | The long set of `test/fault` | It excuses no stall on saturated cores. The short set still does. | Stricter |
 | The gate's fixture under the race detector (C30) | Its silence timeout is ten times as long, except in the test of that timeout. The run without the detector is unchanged. | **Weaker under the detector.** A heartbeat can also wait behind 2 MiB on a slow real link, which no test covers. |
 | `TestHeldRequestTimesOutAtTheGate`, `TestPostgresFencing` | The same 5 s, but no longer beside other tests. The failure, of 5.3 s under the detector, was not reproduced. | **Less load on the event loop.** A cause in the loop's new policy is not excluded. |
+
+## From bf67703f to f15d29ef
+
+A model that wrote none of these changes read every removed line of the tests. No timeout, bound, request count or seed changed.
+
+| Test | Change | Verdict |
+|-|-|-|
+| gate: `TestTheLongestWaitIncludesTheQueueOfAClientWithASchedule` (C35) | Seeded usual pause of 1 min instead of 100 ms | **Weaker input**, same bound. A pause above its interval (100 ms) cannot be learned. Pauses up to 200 ms now count as short (75 ms before), and each adds 6.4 more to the evidence. It still checks the gate's use of the meter; the thresholds rest on package `demand`'s tests. |
+| verification: S37 | Expected failure replaced | Stricter: three schema changes, and the fallback |
+| handoffcheck: W70 | Expected failure replaced | Stricter. The remainder of W70 has a new expected failure in `gate`. |
+| pagecheck: incremental backup (L80) | Expected failure is now required; drives the marker | Stricter. The test reimplements `PrepareBackup`, as it did the scan; `test/adoption/backup_test.go` runs the real one. |
+| rollout: T58 | Expected failure replaced | As strict, in two parts: the model now supplies the outage, and `ownership/orders_test.go` measures it |
+| rollout: dry run in a freeze (D103) | Expects a decline instead of a warning | Changed behavior, exact message |
+| attached: `checkReportedLoss` (R39) | Exit code 5 instead of 0 | Changed behavior; the other caller still requires 0 |
+| adoption: checksums after one onboarding (C14) | Retry loop removed | Stricter. The `waitUntilHealthy` after the loop went with it. |
+| fault: `pauseStandbyHosts` (C34) | Counts writes from the SIGSTOP on | Stricter for the product (a longer interval without acknowledgements), easier for the mutant `no_barrier` to be caught |
+| mysql: `createUnorderedTable` | Waits for the standby to apply row b | As strict; makes the intended order certain |
+| slots: `promoteWithOffer`, `promoteStandby` | Helper extracted; creates placeholders as the agent does | As strict |
+| gate fixtures, kubernetes endpoints, fault `hasMySQL` and `suspendProcesses`, walk-through directory | Refactoring and added cases | As strict |
+| `labtest/slot.go` | 3 cores a slot instead of 5; a large lab takes 3 slots; a further lab needs 40% idle; steal time removes up to 40% of the slots | No test's limit, workload or seed changed. **Less incidental load**: on 32 cores, 2 or 3 large labs run together instead of 6, and 6 to 10 minimal ones instead of 6. A pass says less about a saturated host. |
+| lab runtime (C33) | Services start with 1 processor (up to 4); control nodes and link have at most 4; all three get 1 ms of timer slack | No assertion changed. Agents and proxies run as in production, but lab control nodes no longer do. |

@@ -5,4 +5,4 @@
 - **Cause, by reading.** Only the proxy that delays a call checks its client, which for a peer is a stream. The first proxy watches for a close only once it has read the body, which the stream's window prevents.
   After `100 Continue`, no byte of the response is left with which to provoke a reset.
 - **Not tried,** for lack of time: set `confirmClient` for each streamed body that a peer has kept waiting, and count the end of a delayed client's input as a close once no probe is possible.
-- **Test.** None yet. It needs a way to keep one call in a peer's queue.
+- **Test.** None yet. It needs a way to keep one call in a peer's queue. A held upload with `Expect: 100-continue` whose client closes before it has read anything does not run, so that shows nothing.
