@@ -12,9 +12,9 @@ import (
 
 const createOrders = "CREATE TABLE orders (id int AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 100"
 
-func selectValue(t *testing.T, client *sql.Conn, query string, arguments ...any) (value string) {
+func selectValue(t *testing.T, client *sql.Conn, query string) (value string) {
 	t.Helper()
-	require.NoError(t, client.QueryRowContext(t.Context(), query, arguments...).Scan(&value), query)
+	require.NoError(t, client.QueryRowContext(t.Context(), query).Scan(&value), query)
 	return value
 }
 
