@@ -185,8 +185,6 @@ func (e *Engine) persistChangedGlobals(ctx context.Context) error {
 		return err
 	}
 	values := e.selectChangedGlobals(e.log.Load().GetProperties())
-	// The collation implies it. A persisted character set applies before that, and conflicts with the option file's collation.
-	delete(values, "character_set_server")
 	if len(values) == 0 && !files.IsPresent(e.getPath(persistedFileName)) {
 		return nil
 	}
@@ -197,6 +195,15 @@ func (e *Engine) persistChangedGlobals(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A persisted character set conflicts with the option file's collation, so a collation stands for it.
+	if charset := values["character_set_server"]; charset != "" && values["collation_server"] == "" {
+		var collation string
+		if err := running.admin.QueryRowContext(ctx, "SELECT DEFAULT_COLLATE_NAME FROM information_schema.CHARACTER_SETS WHERE CHARACTER_SET_NAME = ?", charset).Scan(&collation); err != nil {
+			return err
+		}
+		values["collation_server"] = collation
+	}
+	delete(values, "character_set_server")
 	names, err := running.listNames(ctx, "SELECT VARIABLE_NAME FROM performance_schema.persisted_variables "+
 		"JOIN performance_schema.variables_info USING (VARIABLE_NAME) WHERE SET_TIME IS NOT NULL")
 	for _, name := range names {

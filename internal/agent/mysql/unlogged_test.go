@@ -276,7 +276,7 @@ func TestARenamedTableKeepsItsCounterAndADetachKeepsGlobalValues(t *testing.T) {
 	first.runStatements(client, `CREATE TABLE a (id serial); CREATE TABLE b (id serial); BEGIN; INSERT INTO a VALUES (), (); INSERT INTO b VALUES (); ROLLBACK;
 		RENAME TABLE a TO c, c TO d; ALTER TABLE b RENAME TO e`)
 	first.runStatements(client, "SET PERSIST time_zone = '+09:00', sql_mode = 'ANSI_QUOTES', event_scheduler = OFF; SET GLOBAL wait_timeout = 777")
-	first.runStatements(client, "SET GLOBAL character_set_server = latin1, collation_server = latin1_bin")
+	first.runStatements(client, "SET GLOBAL character_set_server = latin1")
 	_, err := first.Seal(first.getContext())
 	require.NoError(t, err)
 	second.lead(2, first)
@@ -285,7 +285,7 @@ func TestARenamedTableKeepsItsCounterAndADetachKeepsGlobalValues(t *testing.T) {
 	second.runStatements(second.connect(toolchain.MySQLSuperuser), "SET PERSIST max_join_size = 5; SET GLOBAL max_join_size = DEFAULT")
 	require.NoError(t, os.WriteFile(second.getPath(optionFileName), []byte("[mysqld]\ncollation-server = "+second.server.Load().Defaults["collation_server"]+"\n"), 0o600))
 	second.release(true)
-	require.Equal(t, "latin1 latin1_bin", second.readValue("SELECT CONCAT_WS(' ', @@global.character_set_server, @@global.collation_server)"))
+	require.Equal(t, "latin1 latin1_swedish_ci", second.readValue("SELECT CONCAT_WS(' ', @@global.character_set_server, @@global.collation_server)"))
 	require.Equal(t, "+09:00 ANSI_QUOTES OFF 777 1", second.readValue(
 		"SELECT CONCAT_WS(' ', @@global.time_zone, @@global.sql_mode, @@global.event_scheduler, @@global.wait_timeout, @@global.max_join_size > 5)"))
 }
