@@ -133,3 +133,17 @@ A model that wrote none of these changes read every removed line of the tests. N
 | gate fixtures, kubernetes endpoints, fault `hasMySQL` and `suspendProcesses`, walk-through directory | Refactoring and added cases | As strict |
 | `labtest/slot.go` | 3 cores a slot instead of 5; a large lab takes 3 slots; a further lab needs 40% idle; steal time removes up to 40% of the slots | No test's limit, workload or seed changed. **Less incidental load**: on 32 cores, 2 or 3 large labs run together instead of 6, and 6 to 10 minimal ones instead of 6. A pass says less about a saturated host. |
 | lab runtime (C33) | Services start with 1 processor (up to 4); control nodes and link have at most 4; all three get 1 ms of timer slack | No assertion changed. Agents and proxies run as in production, but lab control nodes no longer do. |
+
+## From f15d29ef to b14bf4a8
+
+| Test | Change | Verdict |
+|-|-|-|
+| demand: `TestTheQueueOfAClientWithAScheduleShowsAtTheNextGate` (C35) | New, in simulated time | Closes the weakness above: the original pace, reply delay and bound, within 10 requests. Read, not run. |
+| slots: three tests | `ListMissingNames` became `ReadMissingIncarnations` | As strict |
+| mysql `insertid_test.go`; e2e `rewind_test.go` | One more assertion; a helper extracted for a new expected failure (H137) | As strict |
+| Makefile | `-p` is cores/8+2 instead of cores/4+2 | No test changed; less incidental load (6 packages instead of 10 on 32 cores) |
+| Test | Change | Verdict |
+|-|-|-|
+| inventory: `changewindow_test.go` | Two cases and `TestAnUnknownKeyOfAWindowIsRefused` removed | They came with a3c6c4b6, which dd3feeda reverts; the file equals that of bf67703f |
+| rollout: `TestARestrictionEndsTheWaitOfACutoverForATransaction` (new today) | Simulated wait of 1 min instead of 5 before the restriction, and 10 s instead of 1 min after it | A shorter wait, and a stricter bound on the reaction |
+| mysql: `selectValue` | Unused parameter removed | As strict |
