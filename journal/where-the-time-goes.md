@@ -207,3 +207,10 @@ During the moves 2,516 of 1,145,247 requests failed, 27 of them away from a faul
 Most were of one database whose pools were too small for such hosts (bugs/T36). The agents still could not raise their priority.
 
 An earlier run on the same machines ended before its faults began, by a mistake in its script. Its 8 cutovers and 5 rollbacks were done too, with no wrong answer in 2.5 million requests.
+
+## Faults at full size
+
+Question: does that answer hold with 100 to 135 resources in a batch at 60,000 requests/s, and has the checkout's p99 of 10 s (T36) gone? Both depend on the slowest of 172 hosts, and on site stores that
+130 handoffs share, so a tenth cannot show them. The workload is that of the earlier run at full size, with its pools of 8.
+
+A second question needs only a tenth: does this version still fail more requests than cc449ca, in runs that alternate on the same hosts?
