@@ -1,6 +1,8 @@
 package http1
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -23,6 +25,8 @@ const (
 // Every response starts with the same byte, so the probe sends that one in advance.
 type closeProbe struct {
 	hasInputEnded atomic.Bool
+	// isRequestDelayed makes a probe await the reset itself, since the request could start before the next sweep.
+	isRequestDelayed atomic.Bool
 
 	mutex sync.Mutex
 	state firstByteState
@@ -41,6 +45,28 @@ func (p *closeProbe) startResponse() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.state = firstByteUnsent
+	p.isRequestDelayed.Store(false)
+}
+
+// writeOutput sends data on socket. After an interim response, the first byte of the next response is available for a probe.
+func (p *closeProbe) writeOutput(socket io.Writer, data []byte) (int, error) {
+	p.mutex.Lock()
+	isInterim := p.state != firstByteSent && isInterimHead(data)
+	p.mutex.Unlock()
+	unsent := p.trimOutput(data)
+	size, err := socket.Write(unsent)
+	if isInterim {
+		p.mutex.Lock()
+		p.state = firstByteUnsent
+		p.mutex.Unlock()
+	}
+	return size + len(data) - len(unsent), err
+}
+
+// isInterimHead reports whether data is exactly one 1xx response that another response follows.
+func isInterimHead(data []byte) bool {
+	_, rest, isComplete := bytes.Cut(data, []byte(lineEnd+lineEnd))
+	return bytes.HasPrefix(data, []byte(protocol+" 1")) && !bytes.HasPrefix(data, []byte(protocol+" 101")) && isComplete && len(rest) == 0
 }
 
 // trimOutput returns the part of data, which is about to be written, that the probe has not sent. p may be nil.
@@ -66,6 +92,9 @@ func (c *serverConnection) probeClient() {
 	if c.probe.state == firstByteUnsent {
 		_, _ = c.Conn.Write([]byte(protocol[:1])) // The next write repeats the error.
 		c.probe.state = firstByteSentInAdvance
+		if c.probe.isRequestDelayed.Load() {
+			go c.awaitReset()
+		}
 	}
 }
 
@@ -88,7 +117,8 @@ func (c *serverConnection) hasClientDisconnected() bool {
 }
 
 // GetClientCheck returns a function that ends the context of the request that writer answers, if its client has closed the
-// connection. Unlike the sweep, it finds a close behind an unread body. It does nothing for the writer of another server.
+// connection. Unlike the sweep, it finds a close behind an unread body. Once the body has been read, it also makes a later
+// close end the context without the sweep's delay. It does nothing for the writer of another server.
 func GetClientCheck(writer http.ResponseWriter) (checkClient func()) {
 	switch w := writer.(type) {
 	case *responseWriter:
@@ -100,12 +130,20 @@ func GetClientCheck(writer http.ResponseWriter) (checkClient func()) {
 }
 
 func (c *serverConnection) checkClient() {
+	c.probe.isRequestDelayed.Store(true)
+	c.mutex.Lock()
+	c.startWatchLocked()
+	c.mutex.Unlock()
 	hasInputEnded := false
 	_ = rawsocket.Control(c.Conn, func(descriptor int) { hasInputEnded = rawsocket.HasEvent(descriptor, unix.POLLRDHUP) }) // The sweep finds a closed socket.
-	if !hasInputEnded {
-		return
+	if hasInputEnded {
+		c.probeClient()
+		c.awaitReset()
 	}
-	c.probeClient()
+}
+
+// awaitReset ends the context of the connection if its client answers the probe with a reset within probeTimeout.
+func (c *serverConnection) awaitReset() {
 	for range probeTimeout / probePollInterval {
 		if c.hasClientDisconnected() {
 			c.cancel()

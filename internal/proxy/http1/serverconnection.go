@@ -86,9 +86,8 @@ func (c *serverConnection) Context() context.Context { return &c.ctx }
 
 // Write carries the output of the other servers.
 func (c *serverConnection) Write(data []byte) (int, error) {
-	unsent := c.probe.trimOutput(data)
-	size, err := c.Conn.Write(unsent)
-	return size + len(data) - len(unsent), c.writer.checkError(err)
+	size, err := c.probe.writeOutput(c.Conn, data)
+	return size, c.writer.checkError(err)
 }
 
 func (c *serverConnection) Close() error {
@@ -227,13 +226,18 @@ func (c *serverConnection) checkExpiry(now time.Time) (isExpired, isActive bool)
 			isExpired, c.state = true, stateUnmonitored
 		}
 	case stateServing:
-		if c.watchEnded == nil && c.body.remainingSize.Load() == 0 {
-			c.watchEnded = make(chan struct{})
-			go c.watchDisconnection(c.watchEnded)
-		}
+		c.startWatchLocked()
 	case stateUnmonitored:
 	}
 	return isExpired, c.state == stateFirstHead || c.state == stateServing || c.probe.hasInputEnded.Load()
+}
+
+// startWatchLocked does nothing unless a plain request is being served whose body has been read.
+func (c *serverConnection) startWatchLocked() {
+	if c.state == stateServing && c.watchEnded == nil && c.body.remainingSize.Load() == 0 {
+		c.watchEnded = make(chan struct{})
+		go c.watchDisconnection(c.watchEnded)
+	}
 }
 
 func (c *serverConnection) watchDisconnection(ended chan<- struct{}) {

@@ -1,7 +1,6 @@
 package httpproxy
 
 import (
-	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -72,7 +71,7 @@ func (q *admissionQueue) awaitAdmission(c *call, totalQueuedCount *atomic.Int32)
 		c.wasDelayed = true
 		totalQueuedCount.Add(1)
 		defer totalQueuedCount.Add(-1)
-		q.waitLocked(c.request.Context(), &c.ticket, c.service.Name)
+		q.waitLocked(c)
 	}
 	switch c.ticket.State {
 	case overload.Admitted:
@@ -84,19 +83,20 @@ func (q *admissionQueue) awaitAdmission(c *call, totalQueuedCount *atomic.Int32)
 	}
 }
 
-// waitLocked releases the mutex until ticket is decided or ctx ends.
-func (q *admissionQueue) waitLocked(ctx context.Context, ticket *overload.Ticket, serviceName string) {
+// waitLocked releases the mutex until the ticket of c is decided or its request ends.
+func (q *admissionQueue) waitLocked(c *call) {
 	decided := make(chan struct{})
-	ticket.OnDecision = func() { close(decided) }
+	c.ticket.OnDecision = func() { close(decided) }
 	if !q.isTicking {
 		q.isTicking = true
-		go q.advanceLimiter(serviceName)
+		go q.advanceLimiter(c.service.Name)
 	}
 	q.mutex.Unlock()
 	defer q.mutex.Lock()
+	c.writeQueueNotice()
 	select {
 	case <-decided:
-	case <-ctx.Done():
+	case <-c.request.Context().Done():
 	}
 }
 

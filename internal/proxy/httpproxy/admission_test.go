@@ -1,12 +1,18 @@
 package httpproxy_test
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"io"
+	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -95,4 +101,90 @@ func TestACallIsUnansweredUntilItsResponseBodyBegins(t *testing.T) {
 	_, err = io.ReadFull(response.Body, make([]byte, 1))
 	require.NoError(t, err)
 	require.Zero(t, f.north.CountAdmittedCalls("orders"))
+}
+
+// queuedUpload is an HTTP/1.1 request that waits in the admission queue of one proxy.
+type queuedUpload struct {
+	*fixture
+	client        *net.TCPConn
+	reader        *bufio.Reader
+	queueOwner    *siteProxy
+	releaseQueue  func()
+	completeCount atomic.Int32
+}
+
+// startQueuedUpload sends a request to north's ingress. fields ends without a line break.
+func startQueuedUpload(t *testing.T, isCrossSite bool, fields, body string) *queuedUpload {
+	u := &queuedUpload{}
+	u.fixture = newFixtureWithHandler(t, func(_ http.ResponseWriter, request *http.Request) {
+		assert.Empty(t, request.Header["Siteshift-Shed"])
+		if _, err := io.Copy(io.Discard, request.Body); err == nil {
+			u.completeCount.Add(1)
+		}
+	})
+	if u.queueOwner = u.north; isCrossSite {
+		u.setWeight(100)
+		u.queueOwner = u.ridge
+	}
+	u.releaseQueue = u.queueOwner.BlockQueue("orders", 1)
+	var err error
+	u.client, err = net.DialTCP("tcp", nil, u.north.ingress.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = u.client.Close() })
+	u.reader = bufio.NewReader(u.client)
+	require.NoError(t, errors.Join(u.client.SetWriteBuffer(1<<20), u.client.SetDeadline(time.Now().Add(testTimeout))))
+	_, err = io.WriteString(u.client, "PUT / HTTP/1.1\r\nHost: orders\r\n"+fields+"\r\n\r\n")
+	require.NoError(t, err)
+	if strings.Contains(fields, "Expect") {
+		require.Equal(t, http.StatusContinue, u.readStatus())
+	}
+	_, err = io.WriteString(u.client, body)
+	require.NoError(t, err)
+	u.waitForQueuedCount(2)
+	if isCrossSite && len(body) > 64<<10 {
+		require.Eventually(t, func() bool { return u.north.CountDelayedUploads("check out") == 1 }, testTimeout, pollInterval)
+	}
+	return u
+}
+
+func (u *queuedUpload) readStatus() int {
+	response, err := http.ReadResponse(u.reader, nil)
+	require.NoError(u.t, err)
+	require.NoError(u.t, response.Body.Close())
+	return response.StatusCode
+}
+
+func (u *queuedUpload) waitForQueuedCount(expected int) {
+	require.Eventually(u.t, func() bool { return u.queueOwner.ListOverloads()[0].QueuedCount == expected }, testTimeout, pollInterval)
+}
+
+func TestAQueuedUploadRunsOnlyIfItsClientStillWaits(t *testing.T) {
+	largeBody := strings.Repeat("x", 300000)
+	for name, upload := range map[string]struct{ fields, body string }{
+		"small":          {"Content-Length: 5", "order"},
+		"small expected": {"Content-Length: 5\r\nExpect: 100-continue", "order"},
+		"large":          {"Content-Length: 300000", largeBody},
+		"large expected": {"Content-Length: 300000\r\nExpect: 100-continue", largeBody},
+		"large chunked":  {"Transfer-Encoding: chunked", "493e0\r\n" + largeBody + "\r\n0\r\n\r\n"},
+	} {
+		for route, isCrossSite := range map[string]bool{"local": false, "across sites": true} {
+			t.Run(name+"/"+route+"/closed", func(t *testing.T) {
+				u := startQueuedUpload(t, isCrossSite, upload.fields, upload.body)
+				require.NoError(t, u.client.Close())
+				if len(upload.body) < len(largeBody) {
+					u.waitForQueuedCount(1)
+				}
+				u.releaseQueue()
+				u.waitForTraffic(1)
+				require.Zero(t, u.completeCount.Load())
+			})
+			t.Run(name+"/"+route+"/half-closed", func(t *testing.T) {
+				u := startQueuedUpload(t, isCrossSite, upload.fields, upload.body)
+				require.NoError(t, u.client.CloseWrite())
+				u.releaseQueue()
+				require.Equal(t, http.StatusOK, u.readStatus(), "the peer's interim response must not reach the client")
+				require.EqualValues(t, 1, u.completeCount.Load())
+			})
+		}
+	}
 }

@@ -31,6 +31,8 @@ type call struct {
 	tunnelInstance *upstream
 	// callerHasFallback is set if the peer that forwarded the call has somewhere else to send it.
 	callerHasFallback bool
+	// expectsQueueNotice is set if that peer has sent shedHeader.
+	expectsQueueNotice bool
 	// caller is the value of callerHeader, or "".
 	caller string
 

@@ -96,6 +96,10 @@ func (p *Proxy) sendToSite(c *call, site domain.Site, options attemptOptions) (*
 	}
 	defer deletePeerHeaders(c.request.Header)
 	setPeerHeaders(c.request.Header, c.service.Name, c.caller, options.hasFallback)
+	if c.request.ProtoMajor == 1 && c.writer != nil {
+		// The reset of an HTTP/2 client's stream reaches the peer without a check.
+		c.request.Header.Set(shedHeader, "notify")
+	}
 	return p.tryUpstreams(c, site, options)
 }
 

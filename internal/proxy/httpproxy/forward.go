@@ -167,7 +167,10 @@ func (c *call) rewriteRequest() {
 
 // WriteInterim implements httpmessage.InterimWriter.
 func (c *call) WriteInterim(status int, header http.Header) {
-	if c.writer != nil && c.request.ProtoAtLeast(1, 1) {
+	if header[shedHeader] != nil {
+		c.wasDelayed = true
+		_ = c.confirmClient() // The end of the request's context aborts the attempt.
+	} else if c.writer != nil && c.request.ProtoAtLeast(1, 1) {
 		deleteHopByHopFields(header)
 		maps.Copy(c.writer.Header(), header)
 		c.writeHead(status)

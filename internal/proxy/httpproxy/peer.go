@@ -19,6 +19,7 @@ const (
 	// notSentHeader marks the response to a call that reached no instance.
 	notSentHeader = "Siteshift-Not-Sent"
 	// shedHeader marks the response to a shed call. It excludes notSentHeader, on which a sender of any version spills over.
+	// In a request it asks for an interim response with this field if the call is queued. Proxies of all versions delete it there.
 	shedHeader = "Siteshift-Shed"
 )
 
@@ -47,7 +48,17 @@ func (p *Proxy) ServePeer(writer http.ResponseWriter, request *http.Request) {
 	caller := cmp.Or(request.Header[serviceHeader][1:]...)
 	p.serveCall(writer, request, serviceName, call{
 		origin: originPeer, caller: caller, callerHasFallback: request.Header.Get(fallbackHeader) != "", baggage: baggage{isCritical: hasCriticalMember(request.Header)},
+		expectsQueueNotice: request.Header[shedHeader] != nil,
 	})
+}
+
+// writeQueueNotice tells the sender of c, which alone can check the client, that c waits for its admission.
+func (c *call) writeQueueNotice() {
+	if c.expectsQueueNotice {
+		c.writer.Header().Set(shedHeader, "queued")
+		c.writer.WriteHeader(http.StatusProcessing)
+		c.writer.Header().Del(shedHeader)
+	}
 }
 
 func setPeerHeaders(header http.Header, serviceName, caller string, hasFallback bool) {
@@ -63,4 +74,5 @@ func setPeerHeaders(header http.Header, serviceName, caller string, hasFallback 
 func deletePeerHeaders(header http.Header) {
 	delete(header, serviceHeader)
 	delete(header, fallbackHeader)
+	delete(header, shedHeader)
 }
