@@ -142,6 +142,12 @@ func (c *call) finishAdmission(err error) {
 	}
 }
 
+func (q *admissionQueue) recordHead(ticket *overload.Ticket) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.limiter.RecordHead(ticket, time.Now())
+}
+
 // awaitedBody ends the admission of a call at the start of its response body, since a service may send its headers before it does the work.
 type awaitedBody struct {
 	io.ReadCloser

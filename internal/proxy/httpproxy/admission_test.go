@@ -83,24 +83,33 @@ func TestServiceWithoutOverloadControlGetsEveryCall(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.callIngress("GET /", "").status)
 }
 
-func TestACallIsUnansweredUntilItsResponseBodyBegins(t *testing.T) {
-	parts := make(chan string)
-	f := newFixtureWithHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
-		_ = http.NewResponseController(writer).Flush()
-		for part := range parts {
-			_, _ = io.WriteString(writer, part)
+func TestACallIsUnansweredUntilItsResponseBodyBeginsIfItsOperationWorksAfterTheHeaders(t *testing.T) {
+	for _, contentType := range []string{"application/json", "application/grpc", "text/event-stream"} {
+		parts := make(chan string)
+		f := newFixtureWithHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", contentType)
 			_ = http.NewResponseController(writer).Flush()
-		}
-	})
-	defer close(parts)
-	response, err := f.client.Do(newRequest(t, f.north.ingress, "GET /report", nil))
-	require.NoError(t, err)
-	defer response.Body.Close()
-	require.Equal(t, 1, f.north.CountAdmittedCalls("orders"))
-	parts <- "a"
-	_, err = io.ReadFull(response.Body, make([]byte, 1))
-	require.NoError(t, err)
-	require.Zero(t, f.north.CountAdmittedCalls("orders"))
+			for part := range parts {
+				_, _ = io.WriteString(writer, part)
+				_ = http.NewResponseController(writer).Flush()
+			}
+		})
+		defer close(parts)
+		f.north.RecordLateBodies("orders", "GET /report")
+		response, err := f.client.Do(newRequest(t, f.north.ingress, "GET /report", nil))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.Equal(t, 1, f.north.CountAdmittedCalls("orders"), contentType)
+		parts <- "\x00\x00\x00\x00\x00"
+		_, err = io.ReadFull(response.Body, make([]byte, 1))
+		require.NoError(t, err)
+		require.Zero(t, f.north.CountAdmittedCalls("orders"), contentType)
+
+		watch, err := f.client.Do(newRequest(t, f.north.ingress, "GET /watch", nil))
+		require.NoError(t, err)
+		defer watch.Body.Close()
+		require.Zero(t, f.north.CountAdmittedCalls("orders"), contentType)
+	}
 }
 
 // queuedUpload is an HTTP/1.1 request that waits in the admission queue of one proxy.

@@ -65,12 +65,13 @@ func (p *Proxy) forwardCall(c *call) {
 	c.response, c.headOutcome = response, classifyHead(response)
 	exchange := response.Body.(httpmessage.ResponseBody)
 	isBodyDue := response.ContentLength == 0 || exchange.IsReadable()
-	body := newStreamBody(response)
-	if isBodyDue || body != nil || stream != nil && !stream.isFinished.Load() {
+	if isBodyDue || stream != nil && !stream.isFinished.Load() {
 		c.finishAdmission(nil)
 	} else if c.admittedBy != nil {
+		c.admittedBy.recordHead(&c.ticket)
 		response.Body = awaitedBody{response.Body, c}
 	}
+	body := newStreamBody(response)
 	if body != nil {
 		response.Body = body
 		defer p.watchSourceStream(c, 0, body.startDrain)()

@@ -16,6 +16,7 @@
 // one proxy cannot measure while others fill the queue. All therefore probe it at the same instants of the wall clock.
 //
 // Operations that keep their usual latency, or that often wait for long as long polls do, are neither measured nor limited.
+// A call ends at its response headers, unless its operation usually sends those before it does the work.
 //
 // Queueing starts at a backlog of 20 times the usual latency (0.5 to 10 s) with 40% more arrivals. Shedding refuses an ordinary
 // call after half of the target, and a critical one after over 2 s. The limit on queued critical calls applies to each service

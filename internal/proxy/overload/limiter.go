@@ -86,7 +86,7 @@ func (l *Limiter) CountOpenCalls() int { return l.open.length }
 // Admit sets the state of t, a call of the named operation.
 func (l *Limiter) Admit(t *Ticket, operationName []byte, now time.Time) {
 	l.Advance(now)
-	t.operation, t.arrivedAt, t.probe = l.findOperation(operationName, now), now, nil
+	t.operation, t.arrivedAt, t.headAt, t.probe = l.findOperation(operationName, now), now, time.Time{}, nil
 	t.class = t.operation.getClass()
 	if t.class == classLong {
 		t.State, t.startedAt = Admitted, now
@@ -151,8 +151,26 @@ func (l *Limiter) shedCall(t *Ticket, now time.Time) {
 	t.OnDecision()
 }
 
+// RecordHead takes an admitted call whose response headers have arrived without the body. That answers the call, unless its
+// operation usually does the work afterwards. Finish must follow in either case.
+func (l *Limiter) RecordHead(t *Ticket, now time.Time) {
+	if t.headAt = now; !t.operation.worksAfterHead {
+		l.endCall(t, Answered, now)
+	}
+}
+
 // Finish ends an admitted or queued call.
 func (l *Limiter) Finish(t *Ticket, result Result, now time.Time) {
+	hasResponse := result == Answered && t.State != Queued || result == Abandoned && !t.headAt.IsZero()
+	if t.State != Idle {
+		l.endCall(t, result, now)
+	}
+	if hasResponse && !l.mayHaveQueue(now) {
+		t.operation.recordBodyWait(t, result, now)
+	}
+}
+
+func (l *Limiter) endCall(t *Ticket, result Result, now time.Time) {
 	t.unlink()
 	if t.State == Queued {
 		l.window.leftQueueCount++
@@ -187,6 +205,8 @@ func (l *Limiter) recordCall(t *Ticket, result Result, now time.Time) {
 	}
 	// The client of a call that has waited for the end of a limit may give up on a healthy service.
 	wasReleased := l.mode == Unlimited && t.startedAt.After(t.arrivedAt)
+	// The prompt headers of a watch say nothing about the queue in which the other calls of its operation wait.
+	endsAtHead := now.Equal(t.headAt)
 	switch {
 	case t.class == classLong, t.isExempt && result == Abandoned:
 	case result == Abandoned && t.class != classIrregular && !wasReleased && latency > computeTarget(t.operation.baseline):
@@ -199,7 +219,7 @@ func (l *Limiter) recordCall(t *Ticket, result Result, now time.Time) {
 		l.throughput.recordAnswer(now)
 		if t.probe != nil && l.controller != nil {
 			l.controller.recordProbe(t, latency)
-		} else if !t.isExempt && (t.class != classFast || latency >= fastLatency) {
+		} else if !t.isExempt && (t.class != classFast && !endsAtHead || latency >= fastLatency) {
 			l.window.addSample(t, latency)
 			l.lastAnsweredAt = now
 			if l.trial != nil && l.trial.recordAnswer(t.startedAt, now) {

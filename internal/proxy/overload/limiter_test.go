@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -193,6 +194,34 @@ func TestLossOfCapacityKeepsTheRemainingGoodput(t *testing.T) {
 func TestSuddenOverloadKeepsGoodputFromItsStart(t *testing.T) {
 	start := runSimulation(newOverload(4, withProxies(50)), 0).summarize("", overloadStart, overloadStart+15*second)
 	assert.GreaterOrEqual(t, start.goodput, 0.9*capacity)
+}
+
+func TestResponsesThatSendTheirHeadersFirstKeepGoodput(t *testing.T) {
+	withHeadFirst := func(s *scenario) { s.flows[0].sendsHeadFirst, s.flows[1].sendsHeadFirst = true, true }
+	newWatches := func(name string, rate float64) func(*scenario) {
+		return withFlow(flow{name: name, rate: rate, end: overloadEnd, timeout: time.Minute, sendsHeadFirst: true, delay: func(random *rand.Rand, _ time.Duration) time.Duration {
+			return 8*second + scaleDuration(32*second, random.Float64())
+		}})
+	}
+	checkGoodput := func(periodEnds ...time.Duration) func(*testing.T, *simulation) {
+		return func(t *testing.T, s *simulation) {
+			// The watches are the calls without work.
+			s.calls = slices.DeleteFunc(s.calls, func(c *simulatedCall) bool { return c.flow.work == 0 })
+			for _, end := range periodEnds {
+				assert.GreaterOrEqual(t, s.summarize("", overloadStart, end).goodput, 0.9*capacity, "until %s", end)
+			}
+		}
+	}
+	runScenarios(t, map[string]scenario{
+		"work after the headers":        newOverload(2, withHeadFirst),
+		"watches of the same operation": newOverload(2, newWatches("GET /items", 70)),
+		"watches of another operation":  newOverload(2, newWatches("GET /events", 70)),
+		"watches beside work":           newOverload(2, withHeadFirst, newWatches("GET /events", 70)),
+	}, checkGoodput(overloadStart+5*second, overloadEnd))
+	runScenarios(t, map[string]scenario{
+		"200 ms of work after the headers": newOverload(2, withLatency(200*millisecond, 2*second), withHeadFirst),
+		"mostly watches":                   newOverload(2, newWatches("GET /items", 1000)),
+	}, checkGoodput(overloadEnd))
 }
 
 func TestQueuesOfAllServicesShareOneLimit(t *testing.T) {

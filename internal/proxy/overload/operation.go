@@ -30,6 +30,14 @@ const (
 	maxIrregularShare = 0.25
 	// baselineStep moves the baseline up, and three times as much moves it down, so it settles at the lower quartile.
 	baselineStep = 0.02
+
+	// A body is the result of work if it follows its headers after longer than those took, and within these bounds. Later ones are events.
+	minBodyWait = time.Millisecond
+	maxBodyWait = 4 * time.Second
+	// An operation is measured until its body once the share of such calls exceeds maxLateBodyShare, and until that falls below minLateBodyShare.
+	minLateBodyShare = 0.3
+	maxLateBodyShare = 0.6
+	lateBodyMemory   = 32
 )
 
 // operationClass says what the calls of an operation reveal about the service's queue.
@@ -54,7 +62,10 @@ type operation struct {
 	fastCount    int
 	promptShare  float64
 	// queuedUnder is the controller under which the operation has been in the queue. A good limit makes it prompt again.
-	queuedUnder *controller
+	queuedUnder   *controller
+	lateBodyShare float64
+	// worksAfterHead is set if the service usually sends the response headers before it does the work.
+	worksAfterHead bool
 }
 
 func (o *operation) getClass() operationClass {
@@ -117,6 +128,22 @@ func (o *operation) recordProfile(latency time.Duration, result Result, now time
 	o.longShare *= 1 - weight
 	if result != Answered || latency > computeLongLatency(o.baseline) {
 		o.longShare += weight
+	}
+}
+
+// recordBodyWait takes a call that has ended while the service had no known queue.
+func (o *operation) recordBodyWait(t *Ticket, result Result, now time.Time) {
+	o.lateBodyShare -= o.lateBodyShare / lateBodyMemory
+	if result == Answered && !t.headAt.IsZero() {
+		if wait := now.Sub(t.headAt); wait > max(t.headAt.Sub(t.startedAt), minBodyWait) && wait < maxBodyWait {
+			o.lateBodyShare += 1.0 / lateBodyMemory
+		}
+	}
+	if o.lateBodyShare < minLateBodyShare {
+		o.worksAfterHead = false
+	} else if o.lateBodyShare > maxLateBodyShare && !o.worksAfterHead {
+		// The profile describes the latency of the headers.
+		*o = operation{lateBodyShare: o.lateBodyShare, worksAfterHead: true}
 	}
 }
 

@@ -18,6 +18,8 @@ type flow struct {
 	delay      func(random *rand.Rand, now time.Duration) time.Duration
 	timeout    time.Duration
 	isCritical bool
+	// sendsHeadFirst makes the response headers arrive right after the start of a call.
+	sendsHeadFirst bool
 	// proxies, unless nil, lists those that take the calls.
 	proxies []int
 }
@@ -125,6 +127,13 @@ func (s *simulation) generateCalls(f *flow) {
 }
 
 func (s *simulation) applyDecision(c *simulatedCall) {
+	if c.flow.sendsHeadFirst && c.State == Admitted {
+		s.schedule(millisecond/5, func() {
+			if !c.isEnded {
+				s.limiters[c.proxy].RecordHead(&c.Ticket, s.getClock(c.proxy))
+			}
+		})
+	}
 	switch {
 	case c.State == Queued:
 		c.wasQueued = true

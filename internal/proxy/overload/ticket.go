@@ -18,7 +18,7 @@ type Result uint8
 
 // The results.
 const (
-	// Answered means that the response has begun.
+	// Answered means that the response body has begun.
 	Answered Result = iota
 	// Abandoned means that the client has left before that.
 	Abandoned
@@ -38,6 +38,8 @@ type Ticket struct {
 	operation            *operation
 	class                operationClass
 	arrivedAt, startedAt time.Time
+	// headAt is zero unless the response headers have preceded the body.
+	headAt time.Time
 	// concurrency is the number of open calls at startedAt, this one included.
 	concurrency int
 	// isExempt is set if the call has passed the limit, because its operation was prompt.
