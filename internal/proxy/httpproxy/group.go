@@ -82,10 +82,23 @@ func selectStartIndex(tier []*upstream) int {
 func (u *upstream) isLessLoadedThan(other *upstream) bool {
 	load, otherLoad := time.Duration(u.openCallCount.Load()+1), time.Duration(other.openCallCount.Load()+1)
 	latency, otherLatency := u.latency.getMean(), other.latency.getMean()
-	if max(latency, otherLatency) > slowRatio*min(latency, otherLatency) {
-		return load*latency < otherLoad*otherLatency
+	// A mean omits the calls that have not ended, so an upstream that is stuck would look fast, and attract ever more.
+	// The time for which it has been busy therefore cancels its advantage. That time is no disadvantage: a long poll has it too.
+	if higherLatency := max(latency, otherLatency); higherLatency > slowRatio*min(latency, otherLatency) {
+		latency, otherLatency = max(latency, u.getBusyDuration()), max(otherLatency, other.getBusyDuration())
+		if higherLatency > slowRatio*min(latency, otherLatency) {
+			return load*min(latency, higherLatency) < otherLoad*min(otherLatency, higherLatency)
+		}
 	}
 	return load < otherLoad
+}
+
+// getBusyDuration returns the time for which u has had open calls without a pause.
+func (u *upstream) getBusyDuration() time.Duration {
+	if u.openCallCount.Load() == 0 {
+		return 0
+	}
+	return time.Duration(getUptime() - u.busySince.Load())
 }
 
 func (g upstreamGroup) hasUsableUpstream() bool {

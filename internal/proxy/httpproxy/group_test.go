@@ -57,3 +57,28 @@ func TestASlowUpstreamWithoutOpenCallsLosesItsShare(t *testing.T) {
 		require.InDelta(t, c.expectedCount, selectedCount, 150, name)
 	}
 }
+
+func TestAnUpstreamWhoseCallsDoNotEndIsNotTakenForFast(t *testing.T) {
+	const latency = int64(2 * time.Second)
+	for name, c := range map[string]struct {
+		stuckOpenCount, answeringOpenCount int32
+		expectedAnsweringCount             int
+	}{
+		"more open calls":  {stuckOpenCount: 10, answeringOpenCount: 1, expectedAnsweringCount: 1000},
+		"a single one":     {stuckOpenCount: 1, expectedAnsweringCount: 1000},
+		"a few long polls": {stuckOpenCount: 2, answeringOpenCount: 3},
+	} {
+		stuck, answering, now := &upstream{}, &upstream{}, getUptime()
+		stuck.openCallCount.Store(c.stuckOpenCount)
+		stuck.busySince.Store(now - int64(time.Minute))
+		answering.openCallCount.Store(c.answeringOpenCount)
+		answering.busySince.Store(now)
+		answering.latency.recordCall(now-int64(time.Minute), now-int64(time.Minute))
+		answering.latency.recordCall(now-latency, now)
+		answeringCount := 0
+		for range 1000 {
+			answeringCount += selectStartIndex([]*upstream{stuck, answering})
+		}
+		require.Equal(t, c.expectedAnsweringCount, answeringCount, name)
+	}
+}
