@@ -225,7 +225,7 @@ const (
 	DetachConfirm DetachStep = "confirm"
 )
 
-// DetachPreparation is an addition to DetachPlan that changes nothing durable. An agent of the first release ignores it.
+// DetachPreparation is an addition to DetachPlan that changes nothing durable.
 type DetachPreparation string
 
 // The preparations.

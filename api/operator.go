@@ -248,7 +248,7 @@ type Status struct {
 	HomeSite domain.Site `json:"home_site"`
 	IsLinkUp bool        `json:"link_up"`
 	Mode     Mode        `json:"mode,omitempty"`
-	// AbortID is the command id of the last abort. Release d60c6e8 omits it.
+	// AbortID is the command id of the last abort. It is empty if release d60c6e8 has stored that abort.
 	AbortID string `json:"abort_id,omitempty"`
 	// IsSourceRefusing is set during a rehearsal, and IsFinalized once the source site is closed.
 	IsSourceRefusing  bool             `json:"source_dark,omitempty"`

@@ -74,7 +74,7 @@ func (f *backlogForecast) awaitPrediction() (delay time.Duration, cause string) 
 	return f.delay, f.cause
 }
 
-// describeHosts returns the zero value for a target that does not answer, as one of release d60c6e8.
+// describeHosts returns the zero value for a target that does not answer.
 func (s *supervisor) describeHosts(ctx context.Context) (source, target api.HostLoad) {
 	ctx, cancel := context.WithTimeout(ctx, peers.OptionalCallTimeout)
 	defer cancel()

@@ -150,7 +150,7 @@ func mergeCredentials(a, b Credential) Credential {
 	if a.EnrolledAt.IsZero() || !b.EnrolledAt.IsZero() && b.EnrolledAt.Before(a.EnrolledAt) {
 		a.EnrolledAt = b.EnrolledAt
 	}
-	// Release d60c6e8 drops these fields from its copy.
+	// A copy that release d60c6e8 has stored lacks these fields.
 	a.Fleet, a.FleetTokenID = cmp.Or(a.Fleet, b.Fleet), cmp.Or(a.FleetTokenID, b.FleetTokenID)
 	a.AuthorityNumber, a.Revoked = max(a.AuthorityNumber, b.AuthorityNumber), selectFirstChange(a.Revoked, b.Revoked)
 	return a

@@ -132,7 +132,7 @@ type Recovery struct {
 	// Surveyed is set once every replica of the site has promised. Position is then the highest.
 	Surveyed bool            `json:"surveyed,omitempty"`
 	Position domain.Position `json:"position,omitzero"`
-	// LastRoute is the newest Node.GetLastRoute of the sender's site. Release d60c6e8 omits it.
+	// LastRoute is the newest Node.GetLastRoute of the sender's site.
 	LastRoute domain.Route `json:"last_route,omitzero"`
 	Takeovers Takeovers    `json:"takeovers,omitzero"`
 }

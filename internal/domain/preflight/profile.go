@@ -34,15 +34,13 @@ type Configuration struct {
 	// ArchiverDigest is a hash of archive_command and archive_library. It is empty if the server does not archive.
 	ArchiverDigest string            `json:"archiver_digest,omitempty"`
 	Settings       map[string]string `json:"settings"`
-	// AccessRules holds the database, role and method of each pg_hba.conf rule that admits TCP clients.
-	AccessRules []string `json:"access_rules"`
-	// OrderedRules holds the rules for TCP clients, except the agent's own. It is nil from an agent of the first release.
+	// OrderedRules holds the rules for TCP clients, except the agent's own. Release cc449ca compares them only if they are not nil.
 	OrderedRules []AccessRule `json:"ordered_rules"`
 }
 
 // AccessRule is a line of pg_hba.conf.
 type AccessRule struct {
-	// Name has the form of an element of AccessRules.
+	// Name holds the database, role and method.
 	Name string `json:"name"`
 	// Conditions holds the connection type, the address, and a hash of the options and of the user name map.
 	Conditions string `json:"conditions"`

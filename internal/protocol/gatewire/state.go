@@ -6,19 +6,14 @@ import (
 
 const (
 	stateFormatVersion = 1
-	// extendedFormatVersion has the same encoding, and is refused by a gate that knows only version 1.
+	// extendedFormatVersion has the same encoding. Releases cc449ca and 8fd8432b send it for a session with locks or temporary objects.
 	extendedFormatVersion = 2
 )
 
 // EncodeState encodes a session's state for Transfer.State. It uses gob because the strings in a
 // state are in the client's encoding, which JSON would alter.
-func EncodeState(state any) ([]byte, error) { return encodeState(stateFormatVersion, state) }
-
-// EncodeExtendedState is EncodeState for a state with fields that a gate of the first release must not ignore.
-func EncodeExtendedState(state any) ([]byte, error) { return encodeState(extendedFormatVersion, state) }
-
-func encodeState(version byte, state any) ([]byte, error) {
-	encoded, err := appendStream([]byte{version}, state)
+func EncodeState(state any) ([]byte, error) {
+	encoded, err := appendStream([]byte{stateFormatVersion}, state)
 	if err != nil {
 		return nil, err
 	}

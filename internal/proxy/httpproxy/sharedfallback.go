@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// fallbackPath takes a fallbackMessage and answers 202. Release d60c6e8 answers 204, as to a health probe.
+	// fallbackPath takes a fallbackMessage and answers 202.
 	fallbackPath           = "/fallback/v1"
 	maxFallbackMessageSize = 4 << 20
 )

@@ -129,8 +129,6 @@ func (c *Checker) readConfiguration(ctx context.Context) (configuration prefligh
 				CASE WHEN name LIKE '%.%' THEN left(encode(sha256(textsend(setting)), 'hex'), 8) ELSE lower(setting) END AS value
 			FROM (SELECT name, setting, seqno FROM pg_file_settings UNION ALL SELECT *, NULL FROM unnest($2::text[], $3::text[])) AS entries
 			WHERE lower(name) = ANY ($1) OR name LIKE '%.%' ORDER BY 1, seqno DESC) AS settings),
-		array(SELECT DISTINCT concat_ws(' ', database, user_name, auth_method) FROM pg_hba_file_rules
-			WHERE type <> 'local' AND auth_method <> 'reject' AND database <> '{replication}' ORDER BY 1),
 		CASE WHEN current_setting('archive_mode') = 'off' THEN ''
 			ELSE left(encode(sha256(textsend(current_setting('archive_command') || ' ' || current_setting('archive_library'))), 'hex'), 8) END`
 	var names, values []string
@@ -139,7 +137,7 @@ func (c *Checker) readConfiguration(ctx context.Context) (configuration prefligh
 			names, values = append(names, name), append(values, value)
 		}
 	}
-	err = c.Pool.QueryRow(ctx, query, comparedSettings, names, values).Scan(&configuration.Settings, &configuration.AccessRules, &configuration.ArchiverDigest)
+	err = c.Pool.QueryRow(ctx, query, comparedSettings, names, values).Scan(&configuration.Settings, &configuration.ArchiverDigest)
 	if err != nil {
 		return configuration, err
 	}

@@ -23,9 +23,7 @@ type request struct {
 // origin is the checkpoint that a copy starts from.
 type origin struct {
 	Control pgdata.ControlFile `json:"control"`
-	// SegmentSize repeats the value in Control for the receivers of release d60c6e8.
-	SegmentSize domain.LSN `json:"segment_size"`
-	Reason      string     `json:"reason"`
+	Reason  string             `json:"reason"`
 	// AddsChecksums is set by the receiver, which then has enabled them in Control.
 	AddsChecksums bool `json:"adds_checksums,omitempty"`
 	// HasGainedChecksums is Source.HasGainedChecksums.

@@ -161,7 +161,7 @@ func (s Source) sendOrigin(ctx context.Context, received request, send sendFunc)
 	if err != nil {
 		return err
 	}
-	start := origin{Control: control, SegmentSize: log.SegmentSize, Reason: received.Reason, HasGainedChecksums: s.HasGainedChecksums}
+	start := origin{Control: control, Reason: received.Reason, HasGainedChecksums: s.HasGainedChecksums}
 	return send(header{Origin: &start, Progress: &fileProgress{Bound: bound.Position}}, nil)
 }
 

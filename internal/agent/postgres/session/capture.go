@@ -131,11 +131,7 @@ func (s *Session) encodeState() (err error) {
 	process.settings, process.modules = slices.Clone(s.state.Settings), s.state.Modules
 	process.channels, process.objects = s.state.Channels, slices.Clone(s.state.Objects)
 	s.state.Notifications = slices.Clip(s.deferredReplies)
-	if s.NeedsReservation() || len(s.state.Objects) > 0 {
-		s.encodedState, err = gatewire.EncodeExtendedState(s.state)
-	} else {
-		s.encodedState, err = gatewire.EncodeState(s.state)
-	}
+	s.encodedState, err = gatewire.EncodeState(s.state)
 	return err
 }
 
