@@ -24,9 +24,10 @@ const (
 )
 
 const (
-	// idleGracePeriod is how long a draining server lets clients leave by "Connection: close" before
-	// it closes their idle connections, which would race with their next request.
+	// idleGracePeriod is how long a draining server waits for another connection to leave by "Connection: close" before
+	// it closes the idle ones, which would race with their next request. maxGracePeriod limits the sum of those waits.
 	idleGracePeriod   = 500 * time.Millisecond
+	maxGracePeriod    = 5 * time.Second
 	drainPollInterval = 5 * time.Millisecond
 )
 
@@ -80,12 +81,22 @@ func Serve(ctx context.Context, listener net.Listener, handler http.HandlerFunc)
 	server.Serve(ctx, listener)
 
 	startDrain()
-	graceCtx, cancel := context.WithTimeout(ctx, idleGracePeriod)
-	defer cancel()
-	waitUntilDrained(graceCtx, server)
+	waitWhileConnectionsLeave(ctx, server)
 	server.StartShutdown(ctx)
 	waitUntilDrained(ctx, server)
 	return nil
+}
+
+// waitWhileConnectionsLeave lets a client use up its pool, of which each request takes one connection.
+func waitWhileConnectionsLeave(ctx context.Context, server *http1.Server) {
+	ctx, cancel := context.WithTimeout(ctx, maxGracePeriod)
+	defer cancel()
+	for count, leftAt := server.CountConnections(), time.Now(); count > 0 && ctx.Err() == nil && time.Since(leftAt) < idleGracePeriod; {
+		time.Sleep(drainPollInterval)
+		if current := server.CountConnections(); current < count {
+			count, leftAt = current, time.Now()
+		}
+	}
 }
 
 func waitUntilDrained(ctx context.Context, server *http1.Server) {
