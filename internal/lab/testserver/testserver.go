@@ -27,6 +27,7 @@ const (
 	serverHost   = 2
 	serverPort   = 20001
 	startTimeout = 2 * time.Minute
+	exitTimeout  = 30 * time.Second
 	pollInterval = 10 * time.Millisecond
 )
 
@@ -109,8 +110,7 @@ func StartRedis(t testing.TB, arguments ...string) *Server {
 	return &server
 }
 
-// claimServerAddress passes over a range in which a server has outlived the claim of its test. A PostgreSQL that an engine
-// has started does so for up to a minute, until it notices that its directory is gone.
+// claimServerAddress passes over a range in which the server of an interrupted test is still running.
 func claimServerAddress(t testing.TB, claimRange func() (toolchain.LoopbackRange, *net.TCPListener, error)) string {
 	t.Helper()
 	for {
@@ -133,6 +133,8 @@ func allocateServer(t testing.TB, executable string) Server {
 	directory, err := os.MkdirTemp("/tmp", "siteshift-test-")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	// This precedes the removal of the directory, at which a leaked PostgreSQL would exit by itself.
+	t.Cleanup(func() { require.NoError(t, waitUntilUnused(directory, exitTimeout), "a server has outlived its test") })
 	account, err := toolchain.SelectAccount(directory, executable)
 	require.NoError(t, err)
 	require.NoError(t, account.GrantOwnership(directory))
