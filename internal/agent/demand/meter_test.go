@@ -61,7 +61,7 @@ func TestASessionThatIsBusyMostOfTheTimeStillHasAQueue(t *testing.T) {
 	s.pathDelay = 0
 	result := simulate(s)
 	require.Less(t, result.before.Headroom, 0.25)
-	requireWithinFactorOfTwo(t, result.actual, result.reported)
+	require.InEpsilon(t, result.actual, result.reported, 0.1)
 }
 
 func TestClosedLoopClientsHaveNoQueue(t *testing.T) {
