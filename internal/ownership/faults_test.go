@@ -28,7 +28,7 @@ func (s *simulation) injectFault() {
 	store := s.stores[m.site]
 	m.otherLoad = ownership.Load(s.now % 4)
 	enableTemporarily := func(name string, set func(bool)) {
-		duration := s.drawDuration(3 * time.Second)
+		duration := s.drawDuration(3*time.Second) + s.minFaultDuration
 		s.logEvent("FAULT %s at %s for %s", name, m.name, duration)
 		set(true)
 		s.schedule(duration, func() { set(false) })
@@ -135,7 +135,7 @@ func (s *simulation) runFaultRounds(roundCount int) {
 			s.runFor(s.drawDuration(200*time.Millisecond + 10*s.maxDelay))
 			s.injectFault()
 		}
-		s.runFor(s.drawDuration(2 * time.Second))
+		s.runFor(s.drawDuration(2*time.Second) + s.minFaultDuration)
 	}
 	s.lossRate, s.maxDelay = 0, time.Millisecond
 	s.runFor(time.Second)
@@ -151,6 +151,16 @@ func (s *simulation) runFaultRounds(roundCount int) {
 
 func TestSavedWritesSurviveAndTheClusterRecoversUnderRandomFaults(t *testing.T) {
 	runSchedules(t, *scheduleCount, runFaultSchedule)
+}
+
+// Only a sixth of the faults of runFaultSchedule outlast the suspicion timeout.
+func TestSavedWritesSurviveAndTheClusterRecoversUnderRandomFaultsThatStartElections(t *testing.T) {
+	runSchedules(t, *scheduleCount/4, func(seed uint64) *simulation {
+		s := newSimulation(seed)
+		s.minFaultDuration = ownership.SuspicionTimeout
+		s.runFaultRounds(6)
+		return s
+	})
 }
 
 func runSchedules(t *testing.T, seedCount uint64, runSchedule func(seed uint64) *simulation) {

@@ -35,6 +35,8 @@ type simulation struct {
 	// lossRate and maxDelay apply to every datagram and every store call.
 	lossRate float64
 	maxDelay time.Duration
+	// minFaultDuration lengthens each temporary fault, and each round, of runFaultRounds.
+	minFaultDuration time.Duration
 	// isCutFrom drops what a site sends across the link.
 	isCutFrom map[domain.Site]bool
 
