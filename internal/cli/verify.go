@@ -23,7 +23,7 @@ func newVerifyCommand(output *printer) *cobra.Command {
 	var resumePath string
 	command := &cobra.Command{
 		Use:   "verify [RESOURCE... | --batch BATCH | --all]",
-		Short: "Compare each PostgreSQL's or MySQL's data at both sites in one snapshot, while writes continue",
+		Short: "Compare each PostgreSQL's or MySQL's data at both sites, while writes continue",
 		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, arguments []string) (report, error) {
 			if err := checkVerifiable(ctx, controls, arguments); err != nil {
 				return nil, err
