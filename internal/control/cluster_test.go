@@ -205,7 +205,7 @@ func (c *testCluster) runProxy(ctx context.Context, site domain.Site) error {
 func (c *testCluster) runAgent(ctx context.Context, agent inventory.Agent) error {
 	mux := http.NewServeMux()
 	rpc.ListReplicas.Register(mux, func(context.Context, *api.Empty) (*api.ReplicaList, error) {
-		return &api.ReplicaList{Replicas: []api.ReplicaStatus{{Resource: "orders", Healthy: true, IsFinalized: c.reportsFinalization.Load()}, {Resource: "users", Blocker: "copying"}}}, nil
+		return &api.ReplicaList{CanTakeOver: true, Replicas: []api.ReplicaStatus{{Resource: "orders", Healthy: true, IsFinalized: c.reportsFinalization.Load()}, {Resource: "users", Blocker: "copying"}}}, nil
 	})
 	var handoffMutex sync.Mutex
 	rpc.Handoff.Register(mux, func(_ context.Context, request *api.HandoffRequest) (*ownership.HandoffResult, error) {

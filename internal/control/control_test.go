@@ -10,9 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/control"
 	"siteshift.example/siteshift/internal/control/store"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/identity"
 	"siteshift.example/siteshift/internal/identity/identitytest"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/linkemulator"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/transport/rpc"
@@ -242,4 +245,40 @@ func TestRollbackIsIncompleteUntilTheOtherSiteHasItsRouting(t *testing.T) {
 	c.requireProxyWeight(0, north)
 	c.startControls(ridge)
 	c.waitForShop(api.BatchPending, 0, north, bothSites...)
+}
+
+func TestSourceSiteNumbersInventoryVersionsWhileTheTargetSiteIsTakenOver(t *testing.T) {
+	c := startCluster(t, 1)
+	admin := rpc.NewClient(identitytest.NewUser(identity.RoleAdmin))
+	defer admin.Close()
+	readInventory := func(site domain.Site) (*inventory.Document, error) {
+		return rpc.GetInventory.Call(t.Context(), admin, c.inv.ListControlAddresses(site, site)[0], &api.Empty{})
+	}
+	commitService := func(site domain.Site, name string, version uint64) (isCommitted bool) {
+		base, err := readInventory(site)
+		require.NoError(t, err)
+		added := inventory.Inventory{Services: []inventory.Service{{Name: name}}}
+		update := base.MergeUpdate(&inventory.Update{Document: *added.Encode(), BaseDigest: base.Digest}).BuildUpdate(base)
+		update.Version = version
+		receipt, err := control.CommitInventoryProcedure.Call(t.Context(), c.clients[c.listControlNames(site)[0]], c.inv.ListControlAddresses(site, site)[0], update)
+		require.NoError(t, err)
+		return receipt.IsCommitted
+	}
+	require.False(t, commitService(north, "early", 1))
+
+	c.changeLink(cutLink)
+	require.True(t, commitService(ridge, "unmirrored", 1))
+	c.stopControls(ridge)
+	// The agents have no data to take over.
+	c.requireOutcome(api.CommandIncomplete, c.newClient(north), api.Command{Kind: api.CommandTakeover, Site: ridge})
+	require.True(t, commitService(north, "added", 100))
+	expected, err := readInventory(north)
+	require.NoError(t, err)
+
+	c.changeLink(healLink)
+	c.startControls(ridge)
+	require.Eventually(t, func() bool {
+		actual, err := readInventory(ridge)
+		return err == nil && actual.Digest == expected.Digest
+	}, waitTimeout, pollInterval)
 }

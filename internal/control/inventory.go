@@ -13,18 +13,22 @@ import (
 	"siteshift.example/siteshift/internal/control/distribution"
 	"siteshift.example/siteshift/internal/control/store"
 	"siteshift.example/siteshift/internal/control/view"
+	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/platform/wakeup"
 	"siteshift.example/siteshift/internal/rollout"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
 
-// commitInventoryProcedure stores a checked update at the target site. Only that site numbers versions, since it
-// outlives the other, so no cut link and no forced move can produce two versions with one number.
+// takeoverVersionStep separates the versions that the source site numbers from those that the lost target site has stored and
+// not passed on, or stores while it is cut off. They are replaced when it returns.
+const takeoverVersionStep = 100
+
+// commitInventoryProcedure stores a checked update at the site that numbers versions.
 var commitInventoryProcedure = rpc.NewUnary[inventory.Update, commitReceipt]("/siteshift.v1.Inventory/CommitInventory", rpc.Control)
 
 type commitReceipt struct {
-	// IsCommitted is false if another version has taken the number.
+	// IsCommitted is false if another version has taken the number, or another site numbers versions.
 	IsCommitted bool `json:"is_committed"`
 }
 
@@ -61,16 +65,39 @@ func (n *node) reconfigureNode(inv *inventory.Inventory) error {
 	return nil
 }
 
+// getNumberingSite returns the only site that numbers versions, so that no cut link and no forced move can produce two with one
+// number, and the step between its numbers. That is the target site, which outlives the other, unless it has been taken over.
+func (n *node) getNumberingSite() (site domain.Site, versionStep uint64) {
+	inv := n.getInventory()
+	if n.views.GetLatest().State.Migration.GetLostSite() == inv.TargetSite {
+		return inv.SourceSite, takeoverVersionStep
+	}
+	return inv.TargetSite, 1
+}
+
+// submitInventory numbers update after latestVersion, and commits it at the site that numbers versions.
+func (n *node) submitInventory(ctx context.Context, update *inventory.Update, latestVersion uint64, differences []inventory.Difference) (*commitReceipt, error) {
+	site, versionStep := n.getNumberingSite()
+	update.Version = latestVersion + versionStep
+	if err := n.recordAction(ctx, "", describeChange(update.Version, differences)); err != nil {
+		return nil, err
+	}
+	if site == n.self.Site {
+		return n.commitInventory(ctx, update)
+	}
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout+view.StoreTimeout)
+	defer cancel()
+	return client.CallFirst(ctx, n.peerControls, commitInventoryProcedure, update)
+}
+
 // commitInventory serves commitInventoryProcedure. It is idempotent.
 func (n *node) commitInventory(ctx context.Context, update *inventory.Update) (*commitReceipt, error) {
-	if n.self.Site != n.getInventory().TargetSite {
-		ctx, cancel := context.WithTimeout(ctx, forwardTimeout+view.StoreTimeout)
-		defer cancel()
-		return client.CallFirst(ctx, n.peerControls, commitInventoryProcedure, update)
-	}
 	base, err := n.readInventory(ctx, nil)
 	if err != nil {
 		return nil, err
+	}
+	if site, _ := n.getNumberingSite(); site != n.self.Site {
+		return &commitReceipt{}, nil // The sender has yet to learn of a takeover or a rejoin.
 	}
 	if base.Digest == update.BaseDigest && base.Version < update.Version {
 		next, err := base.ApplyUpdate(update)

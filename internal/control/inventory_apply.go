@@ -52,11 +52,7 @@ func (n *node) applyInventory(ctx context.Context, request *rpc.ApplyInventoryRe
 		return change, nil
 	}
 	// A node is ahead only if both stores and every control node's copy were lost.
-	update.Version = max(base.Version, check.nodes.getLatestVersion()) + 1
-	if err := n.recordAction(ctx, "", describeChange(update.Version, change.Differences)); err != nil {
-		return nil, err
-	}
-	receipt, err := n.commitInventory(ctx, update)
+	receipt, err := n.submitInventory(ctx, update, max(base.Version, check.nodes.getLatestVersion()), change.Differences)
 	if err != nil {
 		return nil, err
 	}
