@@ -126,7 +126,6 @@ func (m *mysqlMaintenance) Run(ctx context.Context) {
 	var repairs sync.WaitGroup
 	defer repairs.Wait()
 	repairs.Go(func() { m.repeatRepair(ctx, "cannot convert a table to InnoDB", m.server.ConvertTables) })
-	repairs.Go(func() { m.repeatRepair(ctx, "cannot give a table a key", m.server.AddMissingKeys) })
 	repairs.Go(func() {
 		m.repeatRepair(ctx, "cannot compare the replicas", func(ctx context.Context) error { return m.server.RunComparisons(ctx, m.findStandbys) })
 	})

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/mysql/binlog"
-	"siteshift.example/siteshift/internal/agent/mysql/gtid"
 	"siteshift.example/siteshift/internal/agent/mysql/session/sqltext"
 	"siteshift.example/siteshift/internal/agent/mysql/statement"
 	"siteshift.example/siteshift/internal/agent/mysql/txlog"
@@ -51,7 +50,7 @@ type annotation struct {
 }
 
 // annotateTransaction takes the first event of a transaction after its GTID and BEGIN. It appends any marker, and returns the event to log.
-func (c *capture) annotateTransaction(pool *sql.DB, id gtid.ID, event binlog.Event) (binlog.Event, error) {
+func (c *capture) annotateTransaction(pool *sql.DB, event binlog.Event) (binlog.Event, error) {
 	query, isQuery := event.DecodeQuery()
 	if !isQuery {
 		return event, nil
@@ -66,7 +65,7 @@ func (c *capture) annotateTransaction(pool *sql.DB, id gtid.ID, event binlog.Eve
 	c.schemaChangedAt.Store(time.Now().UnixNano())
 	for tokens := range statement.Split(query.Text, query.Mode) {
 		if statement.MayBuildTable(tokens) || statement.GetObjectKind(tokens) == "TABLE" || tokens.HasPrefix("RENAME", "TABLES") {
-			clear(c.variableUses)
+			clear(c.tableTraits)
 		}
 		mayHaveOtherEngine, err := c.readEnvironment(pool, query, tokens, &note)
 		if err != nil {
@@ -85,7 +84,6 @@ func (c *capture) annotateTransaction(pool *sql.DB, id gtid.ID, event binlog.Eve
 				break
 			}
 		}
-		c.repairKey(pool, query, tokens)
 		if table, isReset := statement.FindCounterReset(tokens, query.Schema); isReset {
 			note.Properties[counterPrefix+table.String()] = ""
 		}
@@ -94,7 +92,7 @@ func (c *capture) annotateTransaction(pool *sql.DB, id gtid.ID, event binlog.Eve
 		if table, isAlter := statement.GetAlteredTable(tokens, query.Schema); isAlter && statement.CallsWeek(tokens) {
 			note.Properties[comparisonPrefix+table.String()] = newComparisonID()
 		}
-		if numbering, isFound := statement.FindNumbering(tokens, query.Schema); isFound && !strings.HasSuffix(query.Text, orderedKeyComment) {
+		if numbering, isFound := statement.FindNumbering(tokens, query.Schema); isFound {
 			event = c.annotateNumbering(pool, event, query, numbering, &note)
 		}
 		// The server keeps the table open, with the session's precision.
@@ -104,7 +102,6 @@ func (c *capture) annotateTransaction(pool *sql.DB, id gtid.ID, event binlog.Eve
 		}
 		break // The others are the body of a stored program.
 	}
-	c.annotateOwnKeys(id, query, note.Properties)
 	payload, err := json.Marshal(note)
 	return event, errors.Join(err, c.ctx.Err(), c.log.Append(txlog.KindMarker, false, payload))
 }
@@ -151,7 +148,7 @@ func (c *capture) annotateNumbering(pool *sql.DB, event binlog.Event, query binl
 	if numbering.OldColumn == "" || usesCounter || numbering.AddsKey {
 		note.Properties[comparisonPrefix+numbering.NewTable.String()] = newComparisonID()
 	}
-	needsRewrite := c.hasUnorderedNumbers(pool, query, numbering)
+	needsRewrite := c.hasUnorderedNumbers(pool, numbering)
 	if numbering.OldColumn != "" || !usesCounter {
 		if needsRewrite {
 			c.queueRepair(pool, query, numbering.NewTable, rewriteRows)

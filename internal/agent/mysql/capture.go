@@ -79,19 +79,17 @@ type capture struct {
 	exposed atomic.Pointer[binlogPosition]
 	// repairCount is the number of calls of queueRepair whose repair has not ended.
 	repairCount atomic.Int32
-	// hasAddedKeys is set once AddMissingKeys has nothing left to try.
-	hasAddedKeys atomic.Bool
 	// needsComparison is set once a standby may not repeat a data change exactly, as one that was logged as a statement.
 	needsComparison atomic.Bool
 	// uncertainTables has the name of each table that needs a comparison by itself.
 	uncertainTables sync.Map
-	// variableUses names, by binlog.Event.GetTableKey, the variables that a table's expressions may depend on. Only readStream uses it.
-	variableUses map[string]string
+	// tableTraits is indexed by binlog.Event.GetTableKey, and timeZones has the last one that was read for a connection. Only readStream uses them.
+	tableTraits map[string]tableTraits
+	timeZones   map[uint32]string
 	// schemaChangedAt and conversionRequestedAt are Unix times in nanoseconds, and savepointsExpireAt is one in seconds.
 	schemaChangedAt, conversionRequestedAt, savepointsExpireAt atomic.Int64
 	properties                                                 propertyReader
 	divisions                                                  divisionCache
-	ownKeys                                                    atomic.Pointer[ownKeyCache]
 	// ctx ends with the capture, and its cause says why.
 	ctx   context.Context
 	stop  context.CancelCauseFunc
@@ -135,7 +133,8 @@ func (e *Engine) startCapture(ctx context.Context, running *server, start binlog
 	log, directory := e.log.Load(), filepath.Dir(e.resolvePath(e.readBinlogPaths().Base))
 	state := log.GetState()
 	c := &capture{
-		epoch: state.GetLastEpoch().Number, server: running, log: log, directory: directory, logged: state.GTIDs, variableUses: map[string]string{},
+		epoch: state.GetLastEpoch().Number, server: running, log: log, directory: directory, logged: state.GTIDs,
+		tableTraits: map[string]tableTraits{}, timeZones: map[uint32]string{},
 		downstreams: e.Downstreams, replicaName: e.getReplicaName(), settings: e.mergeSettings(), hasScheduler: e.hasEventScheduler(),
 		unsaved: []capturedRange{{log.GetAppendedLSN(), start}}, saved: binlogPosition{fileIndex: -1},
 	}
@@ -154,7 +153,6 @@ func (e *Engine) startCapture(ctx context.Context, running *server, start binlog
 		return nil, err
 	}
 	c.received.source = c.connection
-	c.resetOwnKeys(state.Properties, state.GTIDs)
 	c.ctx, c.stop = context.WithCancelCause(running.lifetime)
 	context.AfterFunc(c.ctx, func() { _ = c.connection.Close() })
 	c.tasks.Go(func() { c.stop(fmt.Errorf("read the binary log: %w", c.readStream(start))) })
@@ -267,7 +265,7 @@ func (c *capture) appendTransactions(stream *bufio.Reader, event binlog.Event, p
 		return err
 	}
 	for {
-		size, err := c.appendTransaction(stream, event, pool)
+		size, err := c.appendTransaction(stream, event, position.offset, pool)
 		if err != nil {
 			return err
 		}
@@ -288,30 +286,35 @@ func hasBufferedTransaction(stream *bufio.Reader) bool {
 	return len(head) == eventOffset+typeEnd && head[mysqlwire.HeaderSize] == mysqlwire.ReplyOK && binlog.Event(head[eventOffset:]).BeginsTransaction()
 }
 
-func (c *capture) appendTransaction(stream *bufio.Reader, event binlog.Event, pool *sql.DB) (size int64, err error) {
+// appendTransaction takes the offset of event in the current file. The log gets the events of a compressed transaction one by one.
+func (c *capture) appendTransaction(stream *bufio.Reader, event binlog.Event, offset int64, pool *sql.DB) (size int64, err error) {
 	transaction, err := event.DecodeTransaction()
 	isLogged := c.logged.Contains(transaction.ID)
 	// head has the GTID and BEGIN until the next event has decided on an annotation, which precedes them.
 	var head []binlog.Event
-	writer := zoneWriter{capture: c, pool: pool}
-	for isInHead := true; err == nil; {
+	isInHead := true
+	writer := keylessWriter{zoneWriter: zoneWriter{capture: c, pool: pool, source: io.NewSectionReader(c.file, offset, int64(transaction.Size))}}
+	appendEvent := func(event binlog.Event, isLast bool) (err error) {
+		isLast = isLast && uint64(size) == transaction.Size
+		if isInHead && !isLast && (head == nil || event.IsBegin()) {
+			head = append(head, event)
+			writer.observeStatement(event)
+			return nil
+		}
+		if c.observeEvent(event); isInHead {
+			isInHead = false
+			event, err = c.appendHead(pool, head, event)
+		}
+		return errors.Join(err, writer.appendEvent(event, isLast && err == nil))
+	}
+	for err == nil {
 		if size += int64(len(event)); uint64(size) > transaction.Size || !event.IsInFile() {
 			return 0, fmt.Errorf("the events of transaction %s do not add up to %d bytes", transaction.ID, transaction.Size)
 		}
-		isLast := uint64(size) == transaction.Size
-		switch {
-		case isLogged:
-		case isInHead && !isLast && (head == nil || event.IsBegin()):
-			head = append(head, event)
-			writer.observeStatement(event)
-		default:
-			if c.observeEvent(event); isInHead {
-				isInHead = false
-				event, err = c.appendHead(pool, transaction.ID, head, event)
-			}
-			err = errors.Join(err, writer.appendEvent(event, isLast && err == nil))
+		if !isLogged {
+			err = event.Expand(appendEvent)
 		}
-		if err != nil || isLast {
+		if err != nil || uint64(size) == transaction.Size {
 			break
 		}
 		event, err = readEvent(stream)
@@ -320,8 +323,8 @@ func (c *capture) appendTransaction(stream *bufio.Reader, event binlog.Event, po
 }
 
 // appendHead returns what to log for next, which follows head.
-func (c *capture) appendHead(pool *sql.DB, id gtid.ID, head []binlog.Event, next binlog.Event) (binlog.Event, error) {
-	next, err := c.annotateTransaction(pool, id, next)
+func (c *capture) appendHead(pool *sql.DB, head []binlog.Event, next binlog.Event) (binlog.Event, error) {
+	next, err := c.annotateTransaction(pool, next)
 	kind := txlog.KindBegin
 	for _, event := range head {
 		err, kind = errors.Join(err, c.log.Append(kind, false, event)), txlog.KindEvent

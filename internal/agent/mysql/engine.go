@@ -70,7 +70,7 @@ func New(config engine.Config) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{Config: config, sourceListener: listener}
-	e.Driver.GetServer, e.Driver.RewriteRequest, e.Driver.GetInsertClassifier = e.describeForSessions, e.rewriteRequest, e.getInsertClassifier
+	e.Driver.GetServer, e.Driver.RewriteRequest = e.describeForSessions, e.rewriteRequest
 	return e, nil
 }
 

@@ -226,7 +226,10 @@ func TestAServerThatHasLostItsGTIDsIsNotGivenTheLogAgain(t *testing.T) {
 func TestTheGTIDsOfAPrimaryAreNeitherResetNorExtended(t *testing.T) {
 	first, _ := startPair(t)
 	client := first.connect(toolchain.MySQLSuperuser)
-	for _, text := range []string{"RESET BINARY LOGS AND GTIDS", "SET @@GLOBAL.GTID_PURGED=/*!80000 '+'*/ '" + newUUID() + ":1-7'"} {
+	for _, text := range []string{
+		"RESET BINARY LOGS AND GTIDS", "RESET REPLICA, BINARY LOGS AND GTIDS", "CREATE PROCEDURE clear_logs() RESET BINARY LOGS AND GTIDS",
+		"SET @@GLOBAL.GTID_PURGED=/*!80000 '+'*/ '" + newUUID() + ":1-7'",
+	} {
 		_, err := client.ExecContext(first.getContext(), text)
 		require.ErrorContains(t, err, "the replicas must keep the same GTIDs", text)
 	}
@@ -244,13 +247,14 @@ func TestKnownBugADirectClientMakesThePrimaryErrantByGTIDPurged(t *testing.T) {
 func TestANewKeyNumbersTheRowsAlikeOnEachReplica(t *testing.T) {
 	first, second := startPair(t)
 	early, late := first.connect("shop"), first.connect(toolchain.MySQLSuperuser)
-	// The column old keeps the table from getting a key, and the trigger leaves its numbering to the comparison.
+	// The trigger leaves the numbering of this table to the comparison.
 	first.runStatements(first.connectDirectly(), `CREATE TABLE unordered (name text, old int INVISIBLE AUTO_INCREMENT, KEY (old));
 		CREATE TRIGGER audit AFTER DELETE ON unordered FOR EACH ROW DELETE FROM items`)
 	first.runStatements(early, "CREATE TABLE names (name text)")
 	first.runStatements(early, "BEGIN; INSERT INTO names VALUES ('a'); INSERT INTO unordered VALUES ('a')")
 	first.runStatements(late, "INSERT INTO names VALUES ('b'); INSERT INTO unordered VALUES ('b')")
-	first.runStatements(early, "COMMIT; ALTER TABLE names DROP my_row_id, ADD id int AUTO_INCREMENT PRIMARY KEY")
+	first.runStatements(early, "COMMIT")
+	first.runStatements(early, "ALTER TABLE names ADD id int AUTO_INCREMENT PRIMARY KEY; DO (SELECT COUNT(*) FROM names)")
 	require.Equal(t, "1a,2b", first.requireEqualValue(second, "SELECT GROUP_CONCAT(id, name ORDER BY id) FROM shop.names"))
 	first.runComparisons(second)
 	require.Zero(t, second.getCopyCount())

@@ -43,8 +43,6 @@ const (
 	comparisonPrefix = "comparison/"
 	// assignmentKey maps to the primary's UUID, and the last time at which any of its sessions has set sql_log_bin.
 	assignmentKey = "sql_log_bin"
-	// ownKeysKey exists once a table may have a key that the agent has added (insertid.go).
-	ownKeysKey = "own_keys"
 	// completeKey exists once all the others have been read.
 	completeKey = "complete"
 )

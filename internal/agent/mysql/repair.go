@@ -25,6 +25,10 @@ import (
 // maxRewrittenTableSize bounds the transaction of rewriteRows, for which all other commits wait.
 const maxRewrittenTableSize = 64 << 20
 
+// rewritableCondition takes a table's schema and name, its maximum size, and the first two again.
+const rewritableCondition = `NOT EXISTS (SELECT 1 FROM information_schema.TRIGGERS WHERE EVENT_OBJECT_SCHEMA = ? AND EVENT_OBJECT_TABLE = ? AND EVENT_MANIPULATION <> 'UPDATE')
+	AND (SELECT DATA_LENGTH <= ? AND ENGINE = 'InnoDB' FROM information_schema.TABLES WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?)`
+
 // innoDBRefusalCodes are the errors that a definition causes in a temporary table and a permanent one alike: an AUTO_INCREMENT
 // column that begins no key, too many columns, too large a row, and a reserved name.
 var innoDBRefusalCodes = []uint16{1075, 1117, 1118, 1166}
@@ -161,9 +165,7 @@ func rewriteRows(ctx context.Context, scratch scratchSession, table statement.Na
 		return err
 	}
 	err := scratch.QueryRowContext(ctx, "SELECT GROUP_CONCAT("+quoteColumn("COLUMN_NAME")+` ORDER BY ORDINAL_POSITION) FROM information_schema.COLUMNS
-		WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? AND GENERATION_EXPRESSION = ''
-		AND NOT EXISTS (SELECT 1 FROM information_schema.TRIGGERS WHERE EVENT_OBJECT_SCHEMA = ? AND EVENT_OBJECT_TABLE = ? AND EVENT_MANIPULATION <> 'UPDATE')
-		AND (SELECT DATA_LENGTH <= ? AND ENGINE = 'InnoDB' FROM information_schema.TABLES WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?)`,
+		WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? AND GENERATION_EXPRESSION = '' AND `+rewritableCondition,
 		table.Schema, table.Object, table.Schema, table.Object, maxRewrittenTableSize, table.Schema, table.Object).Scan(&columns)
 	if err != nil || !columns.Valid {
 		return errors.Join(err, errors.New("it has a trigger or over 64 MiB of rows, so it is only compared"))
@@ -188,9 +190,8 @@ func rewriteRows(ctx context.Context, scratch scratchSession, table statement.Na
 }
 
 // hasUnorderedNumbers reports whether a statement needs rewriteRows. Without a key, each replica has the rows in its own order.
-func (c *capture) hasUnorderedNumbers(pool *sql.DB, query binlog.Query, numbering statement.Numbering) bool {
-	isRewritten := strings.HasSuffix(query.Text, unorderedKeyComment) // addUnorderedKey does that.
-	return !isRewritten && (!numbering.IsOrdered() || c.hadNoKey(pool, numbering.Table))
+func (c *capture) hasUnorderedNumbers(pool *sql.DB, numbering statement.Numbering) bool {
+	return !numbering.IsOrdered() || c.hadNoKey(pool, numbering.Table)
 }
 
 // hadNoKey takes the table of a schema change that waits for its acknowledgement. The dictionary still shows its old definition.

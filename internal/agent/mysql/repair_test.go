@@ -11,8 +11,7 @@ import (
 	"siteshift.example/siteshift/test/knownbug"
 )
 
-// createUnorderedTable leaves the rows a and b in that order on the primary, and in the other one on a standby. Its AUTO_INCREMENT
-// column keeps the table from getting a key.
+// createUnorderedTable leaves the rows a and b in that order on the primary, and in the other one on a standby.
 func (r *testReplica) createUnorderedTable(name string, standby *testReplica) {
 	early, late := r.connectDirectly(), r.connectDirectly()
 	r.runStatements(early, fmt.Sprintf(`CREATE TABLE %[1]s (name text, shout text AS (UPPER(name)) STORED, added timestamp(6) DEFAULT NOW(6) INVISIBLE, ratio float DEFAULT (PI()),

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
 	"time"
+
+	mysqldriver "github.com/go-sql-driver/mysql"
 
 	"siteshift.example/siteshift/internal/agent/mysql/session"
 	"siteshift.example/siteshift/internal/agent/mysql/session/sqltext"
@@ -21,7 +24,8 @@ import (
 
 const (
 	// tableLookupTimeout bounds the time for which a rare ALTER TABLE delays the other sessions of its event loop.
-	tableLookupTimeout = 2 * time.Second
+	tableLookupTimeout  = 2 * time.Second
+	codeLockWaitTimeout = 1205
 	// A message of SIGNAL has at most 128 characters.
 	keylessRefusal = "replicas would number the rows of a table without a primary key differently; copy them into a new table with the key"
 	historyRefusal = "the replicas must keep the same GTIDs; use PURGE BINARY LOGS, and create dumps with --set-gtid-purged=OFF"
@@ -152,17 +156,13 @@ func (c *capture) rewriteSchemaChange(tokens sqltext.Statement, schema string, i
 	engine, hasOtherEngine := statement.FindOtherEngine(tokens)
 	// An adopted server accepts such a table, as it did before. ConvertTables then changes it.
 	hasOtherEngine = hasOtherEngine && !c.server.HasOwnListeners
-	// A standby would scan a table without a key for each row event. The server's own setting also applies to temporary tables.
-	if edit, isNeeded := statement.AddInvisibleKey(tokens); isNeeded {
-		edits = append(edits, edit)
-	}
 	isPermanent := true
 	if table, isAlter := statement.GetAlteredTable(tokens, schema); isAlter && (isNumbering || hasOtherEngine) {
 		found, err := c.server.describeTable(table, numbering)
 		if err != nil {
 			slog.Debug("cannot inspect the table of a schema change", "server", c.server.Address, "error", err)
 		}
-		if isPermanent = found.isPermanent; found.hasUnorderedRows {
+		if isPermanent = found.isPermanent; found.hasUnorderedRows && !found.isRewritable {
 			return nil, keylessRefusal
 		}
 		if isFirst && found.counter != "" {
@@ -184,8 +184,8 @@ func (c *capture) rewriteSchemaChange(tokens sqltext.Statement, schema string, i
 // tableDescription is the zero value for a temporary table.
 type tableDescription struct {
 	isPermanent bool
-	// hasUnorderedRows is set if the statement numbers rows that no key orders.
-	hasUnorderedRows bool
+	// hasUnorderedRows is set if the statement numbers rows that no key orders, and isRewritable if rewriteRows can give the standbys those numbers.
+	hasUnorderedRows, isRewritable bool
 	// counter is set if the statement numbers rows from that of another column.
 	counter string
 }
@@ -206,6 +206,14 @@ func (s *server) describeTable(table statement.Name, numbering statement.Numberi
 			condition = "COALESCE(" + statement.QuoteName(numbering.OldColumn) + ", 0) = 0"
 		}
 		err = s.admin.QueryRowContext(ctx, fmt.Sprintf("SELECT COUNT(*) > 1 FROM (SELECT 1 FROM %s WHERE %s LIMIT 2) numbered", table, condition)).Scan(&found.hasUnorderedRows)
+		// Under LOCK TABLES, the session would see the numbers before the repair.
+		if failure, isAnswer := errors.AsType[*mysqldriver.MySQLError](err); isAnswer && failure.Number == codeLockWaitTimeout {
+			found.hasUnorderedRows = true
+		}
+	}
+	if err == nil && found.hasUnorderedRows && numbering.IsUnique {
+		// The statement can enlarge the table.
+		err = s.admin.QueryRowContext(ctx, "SELECT "+rewritableCondition, table.Schema, table.Object, maxRewrittenTableSize/2, table.Schema, table.Object).Scan(&found.isRewritable)
 	}
 	if err != nil || !numberedColumn.Valid || !slices.Contains(numbering.CounterColumns, strings.ToLower(numberedColumn.String)) {
 		return found, err

@@ -1,34 +1,33 @@
 package mysql
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"strings"
 
 	"siteshift.example/siteshift/internal/agent/mysql/binlog"
+	"siteshift.example/siteshift/internal/agent/mysql/session"
 	"siteshift.example/siteshift/internal/agent/mysql/statement"
 	"siteshift.example/siteshift/internal/agent/mysql/txlog"
 )
 
 // A standby evaluates generated columns, functional indexes and checks again for each row, in the time zone of the last event that had
 // one. A BEGIN has it only if the first statement has used it. So before any other statement on a table whose expressions may depend on
-// the zone, the capture logs an event with that of the committing session. No event has block_encryption_mode, so a write that
-// depends on a session's own value is left to the comparison.
+// the zone, the capture logs an event with that of the committing session. Each marker of the gate (session/markers.go) gets the zone that
+// it names. No event has block_encryption_mode, so a write that depends on a session's own value is left to the comparison.
 
 const (
 	// zoneStatement has no effect, and is valid in each transaction.
 	zoneStatement = "SAVEPOINT siteshift_time_zone"
-	// variableUseQuery has no row for a missing table.
-	variableUseQuery = `SELECT '', CONCAT_WS(' ', IF(MAX(expression <> '') AND MAX(is_timestamp OR LOCATE('unix', expression)), '` + zoneName + `', NULL),
-			IF(MAX(LOCATE('aes_', expression)), '` + encryptionModeName + `', NULL)) FROM (
-		SELECT GENERATION_EXPRESSION expression, DATA_TYPE = 'timestamp' is_timestamp FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?
-		UNION ALL SELECT EXPRESSION, FALSE FROM information_schema.STATISTICS WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?
-		UNION ALL SELECT CHECK_CLAUSE, FALSE FROM information_schema.TABLE_CONSTRAINTS JOIN information_schema.CHECK_CONSTRAINTS
-			USING (CONSTRAINT_SCHEMA, CONSTRAINT_NAME) WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ?) parts HAVING COUNT(*) > 0`
+	// maxTimeZoneCount bounds capture.timeZones.
+	maxTimeZoneCount = 100_000
 
 	zoneName, encryptionModeName = "time_zone", "block_encryption_mode"
 )
@@ -37,7 +36,9 @@ const (
 type zoneWriter struct {
 	*capture
 	pool *sql.DB
-	// begin is the first statement of the transaction, while a standby lacks its time zone.
+	// source has the transaction in the binary log's file.
+	source *io.SectionReader
+	// begin is the last statement of the transaction, while a standby lacks its time zone.
 	begin binlog.Event
 	// preamble has the events that precede the rows of the current statement. No other statement may separate them from those.
 	preamble []binlog.Event
@@ -58,63 +59,54 @@ func (w *zoneWriter) readValues(read func(context.Context, *sql.DB) (map[string]
 	return values
 }
 
-// observeStatement takes each event. The server accepts no savepoint in the transaction of CREATE TABLE ... SELECT.
-func (w *zoneWriter) observeStatement(event binlog.Event) {
+// observeStatement takes each event, and returns what to log for it.
+func (w *zoneWriter) observeStatement(event binlog.Event) binlog.Event {
 	query, isQuery := event.DecodeQuery()
 	switch {
 	case !isQuery && !event.IsBegin():
-		return
+		return event
 	case event.IsBegin() || strings.HasPrefix(query.Text, "XA START"):
 		w.begin, w.connectionID, w.needsEncryptionCheck = event, event.GetConnectionID(), true
 	case strings.HasPrefix(query.Text, "CREATE"):
-		w.begin, w.needsEncryptionCheck = nil, false
+		// The server accepts no savepoint in the transaction of CREATE TABLE ... SELECT.
+		if w.begin != nil && !event.HasTimeZone() {
+			event = event.WithTimeZone(w.readZone(), query.Text)
+		}
+		w.needsEncryptionCheck = false
+	case strings.HasPrefix(query.Text, "SAVEPOINT"):
+		if _, zone := session.ParseMarker(query.Text, query.Mode); zone != "" && !event.HasTimeZone() {
+			event = event.WithTimeZone(zone, zoneStatement)
+		} else if w.begin != nil {
+			w.begin = event
+		}
 	}
 	if event.HasTimeZone() {
 		w.begin = nil
 	}
+	return event
 }
 
 func (w *zoneWriter) appendEvent(event binlog.Event, isLast bool) (err error) {
-	if w.needsEncryptionCheck && w.usesVariable(event, encryptionModeName) {
+	if w.needsEncryptionCheck && w.getTableTraits(event).usesEncryptionMode {
 		w.checkEncryptionMode()
 	}
-	if w.begin != nil && event.PrecedesRows() && !isLast {
+	if event.PrecedesRows() && !isLast {
 		w.preamble = append(w.preamble, event)
 		return nil
 	}
-	if slices.ContainsFunc(w.preamble, func(held binlog.Event) bool { return w.usesVariable(held, zoneName) }) {
+	usesZone := func(held binlog.Event) bool { return w.getTableTraits(held).usesZone }
+	if w.begin != nil && slices.ContainsFunc(w.preamble, usesZone) {
 		err = w.appendZone()
 	}
 	for _, held := range w.preamble {
-		if w.readErr != nil && w.usesVariable(held, zoneName) {
+		if w.readErr != nil && usesZone(held) {
 			schema, table := binlog.SplitTableKey(held.GetTableKey())
 			w.uncertainTables.Store(statement.Name{Schema: schema, Object: table}.String(), true)
 		}
 		err = errors.Join(err, w.log.Append(txlog.KindEvent, false, held))
 	}
 	w.preamble = w.preamble[:0]
-	w.observeStatement(event)
-	return errors.Join(err, w.log.Append(txlog.KindEvent, isLast && err == nil, event))
-}
-
-// usesVariable reports whether event is the map of a table whose expressions may depend on the variable name. After a failure to find
-// out, that holds only for the time zone. The transaction keeps the definitions of its tables from changing.
-func (w *zoneWriter) usesVariable(event binlog.Event, name string) bool {
-	key := event.GetTableKey()
-	names, isKnown := w.variableUses[string(key)]
-	if key != nil && !isKnown {
-		schema, table := binlog.SplitTableKey(key)
-		found := w.readValues(func(ctx context.Context, pool *sql.DB) (map[string]string, error) {
-			return readPairs(ctx, pool, variableUseQuery, schema, table, schema, table, schema, table)
-		})
-		if w.readErr != nil {
-			return name == zoneName
-		}
-		if names, isKnown = found[""]; isKnown {
-			w.variableUses[string(key)] = names
-		}
-	}
-	return strings.Contains(names, name)
+	return errors.Join(err, w.log.Append(txlog.KindEvent, isLast && err == nil, w.observeStatement(event)))
 }
 
 // readVariable reads the session while that waits for its acknowledgement. It returns "" after a failure.
@@ -129,14 +121,35 @@ func (w *zoneWriter) readVariable(name string) string {
 	})[name]
 }
 
-func (w *zoneWriter) appendZone() error {
+// readZone returns the session's current time zone. After a failure to read that, it returns the last one that is known.
+func (w *zoneWriter) readZone() string {
 	zone := w.readVariable(zoneName)
 	if zone == "" {
-		return w.ctx.Err()
+		return cmp.Or(w.server.GetTimeZone(w.connectionID), w.timeZones[w.connectionID], w.server.Defaults[zoneName])
+	}
+	if len(w.timeZones) >= maxTimeZoneCount {
+		clear(w.timeZones)
+	}
+	w.timeZones[w.connectionID] = zone
+	return zone
+}
+
+// appendZone precedes every marker of the transaction.
+func (w *zoneWriter) appendZone() error {
+	var zone string
+	err := binlog.ScanQueries(bufio.NewReader(w.source), func(query binlog.Query) (isLast bool) {
+		zone, _ = session.ParseMarker(query.Text, query.Mode)
+		return zone != ""
+	})
+	if err != nil {
+		return err
+	}
+	if zone == "" {
+		zone = w.readZone()
 	}
 	event := w.begin.WithTimeZone(zone, zoneStatement)
 	w.begin = nil
-	return w.log.Append(txlog.KindEvent, false, event)
+	return errors.Join(w.ctx.Err(), w.log.Append(txlog.KindEvent, false, event))
 }
 
 // checkEncryptionMode requests a comparison unless the session has the standbys' value. SET GLOBAL reaches them only at a promotion.

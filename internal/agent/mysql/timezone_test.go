@@ -3,6 +3,8 @@ package mysql
 import (
 	"database/sql"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,12 +43,89 @@ func TestAWriteUnderASessionsOwnEncryptionModeReachesTheStandbyByACopy(t *testin
 	first.requireEqualValue(second, "SELECT HEX(secret) FROM shop.cards WHERE id = 2")
 }
 
-func TestKnownBugATransactionChangesItsTimeZoneAfterAWrite(t *testing.T) {
+const createPayments = "CREATE TABLE payments (id int PRIMARY KEY, paid timestamp NULL, hour int AS (HOUR(paid)) STORED)"
+
+func TestAStandbyFollowsTheVariablesThatATransactionChangesAfterAWrite(t *testing.T) {
+	first, second := startPair(t)
+	client := first.connect(toolchain.MySQLSuperuser)
+	first.runStatements(client, createPayments+`; CREATE TEMPORARY TABLE draft (id int);
+		CREATE TABLE days (id int PRIMARY KEY, name text AS (DATE_FORMAT(DATE('2024-01-04') + INTERVAL id DAY, '%W')) STORED, code char(5) DEFAULT 'a', rest int AS (LENGTH(code)) STORED)`)
+	const item, payment = "INSERT INTO items (id) SELECT MAX(id) + 1 FROM items; ", "INSERT INTO payments (id, paid) SELECT COUNT(*), '2024-01-02 12:00' FROM payments; "
+	const east, west = "SET time_zone = '+09:00'; ", "/*!40103 SET TIME_ZONE = '-07:00' */; "
+	for _, compression := range []string{"OFF", "ON"} {
+		first.runStatements(client, "DELETE FROM days; SET binlog_transaction_compression = "+compression)
+		for _, requests := range []string{
+			east + "BEGIN; " + item + payment + "COMMIT",
+			east + "BEGIN; " + item + payment + west + "COMMIT",
+			east + "BEGIN; " + payment + west + payment + "SET time_zone = SYSTEM; " + east + payment + "COMMIT",
+			east + "BEGIN; INSERT INTO draft VALUES (1); " + west + item + payment + "COMMIT",
+			east + "BEGIN; " + item + payment + "SAVEPOINT a; " + west + payment + "ROLLBACK TO A; " + payment + "COMMIT",
+			east + "XA START 'a'; " + item + payment + west + payment + "XA END 'a'; XA COMMIT 'a' ONE PHASE",
+			"BEGIN; INSERT INTO days (id) VALUES (1); SET lc_time_names = de_DE, sql_mode = PAD_CHAR_TO_FULL_LENGTH; INSERT INTO days (id) VALUES (2); " +
+				"SET lc_time_names = DEFAULT, sql_mode = DEFAULT; COMMIT",
+		} {
+			for request := range strings.SplitSeq(requests, "; ") {
+				first.runStatements(client, request)
+			}
+			require.Equal(t, "12", first.requireEqualValue(second, "SELECT GROUP_CONCAT(DISTINCT hour) FROM shop.payments"), requests)
+		}
+		require.Equal(t, "Friday1,Samstag5", first.requireEqualValue(second, "SELECT GROUP_CONCAT(name, rest) FROM shop.days"))
+	}
+	for index, zone := range []string{east, west} {
+		first.runStatements(client, fmt.Sprintf("%sCREATE TABLE copied%d (paid timestamp NULL, hour int AS (HOUR(paid)) STORED) SELECT paid FROM payments", zone, index))
+		first.requireEqualValue(second, fmt.Sprint("SELECT SUM(hour) FROM shop.copied", index))
+	}
+	require.NoError(t, first.CheckComparisons(first.getContext()))
+	require.Zero(t, second.getCopyCount())
+}
+
+func TestKnownBugOneRequestChangesItsTimeZoneAfterAWrite(t *testing.T) {
 	first, second := startPair(t)
 	first.runStatements(first.connect("shop"), `CREATE TABLE payments (id int PRIMARY KEY, paid timestamp, day date AS (DATE(paid)) STORED);
 		SET time_zone = '+09:00'; BEGIN; INSERT INTO items (id) VALUES (2); INSERT INTO payments (id, paid) VALUES (1, '2024-01-02 01:00'); SET time_zone = '+00:00'; COMMIT`)
 	second.awaitReplay(first)
 	knownbug.Expect(t, "L106", second.readValue("SELECT day FROM shop.payments") != "2024-01-02", "the standby has used the later zone")
+}
+
+// commitBesideAccountStatement makes the capture read the transactions of clients while the privilege cache is locked.
+func (r *testReplica) commitBesideAccountStatement(clients ...*sql.Conn) {
+	c, admin := r.capture.Load(), r.connectDirectly()
+	_, err := c.appendMarker(true)
+	require.NoError(r.t, err)
+	var commits errgroup.Group
+	for _, client := range append(clients, admin) {
+		previousEnd, _ := c.measureBinlog()
+		commits.Go(func() error {
+			text := "COMMIT"
+			if client == admin {
+				text = "CREATE USER third_clerk"
+			}
+			_, err := client.ExecContext(r.getContext(), text)
+			return err
+		})
+		r.waitUntil(func() error {
+			if end, _ := c.measureBinlog(); end == previousEnd {
+				return errors.New("the binary log lacks the commit")
+			}
+			return nil
+		})
+	}
+	c.unseal()
+	require.NoError(r.t, commits.Wait())
+}
+
+func TestAWriteBesideAnAccountStatementHasTheLastKnownTimeZoneOfItsSession(t *testing.T) {
+	first, second := startPair(t)
+	gated, direct, unknown := first.connect("shop"), first.connectDirectly(), first.connectDirectly()
+	const writes = "BEGIN; INSERT INTO items (id) VALUES (%[1]d); INSERT INTO payments (id, paid) VALUES (%[1]d, '2024-01-02 12:00')"
+	first.runStatements(direct, createPayments+"; SET time_zone = '-07:00'; "+fmt.Sprintf(writes, 2)+"; COMMIT")
+	first.runStatements(direct, fmt.Sprintf(writes, 3))
+	first.runStatements(gated, "SET time_zone = '+09:00'; "+fmt.Sprintf(writes, 4))
+	first.runStatements(unknown, "SET time_zone = '+13:00'; "+fmt.Sprintf(writes, 5))
+	first.commitBesideAccountStatement(gated, direct, unknown)
+	first.failOver(2, second)
+	require.Equal(t, "12,12,12", second.readValue("SELECT GROUP_CONCAT(hour) FROM shop.payments WHERE id < 5"))
+	knownbug.Expect(t, "L110", second.readValue("SELECT hour FROM shop.payments WHERE id = 5") != "12", "a direct client's first such write has the default zone")
 }
 
 func TestAWriteBesideAnAccountStatementHasAtMostItsOwnTableCompared(t *testing.T) {
@@ -55,25 +134,6 @@ func TestAWriteBesideAnAccountStatementHasAtMostItsOwnTableCompared(t *testing.T
 	first.runStatements(admin, "CREATE TABLE carts (id int PRIMARY KEY); CREATE USER first_clerk")
 	first.runStatements(known, "INSERT INTO items (id) VALUES (2); CREATE USER second_clerk; BEGIN; INSERT INTO items (id) VALUES (3)")
 	first.runStatements(unknown, "BEGIN; INSERT INTO carts VALUES (1); INSERT INTO carts VALUES (2)")
-	c := first.capture.Load()
-	// The capture reads all three transactions while the last one has the privilege cache locked.
-	_, err := c.appendMarker(true)
-	require.NoError(t, err)
-	var commits errgroup.Group
-	for index, client := range []*sql.Conn{known, unknown, admin} {
-		previousEnd, _ := c.measureBinlog()
-		commits.Go(func() error {
-			_, err := client.ExecContext(first.getContext(), []string{"COMMIT", "COMMIT", "CREATE USER third_clerk"}[index])
-			return err
-		})
-		first.waitUntil(func() error {
-			if end, _ := c.measureBinlog(); end == previousEnd {
-				return errors.New("the binary log lacks the commit")
-			}
-			return nil
-		})
-	}
-	c.unseal()
-	require.NoError(t, commits.Wait())
+	first.commitBesideAccountStatement(known, unknown)
 	require.ErrorContains(t, first.CheckComparisons(first.getContext()), "compared: `shop`.`carts`;")
 }

@@ -226,8 +226,8 @@ func TestTheGateJudgesEachStatementOfARequestAndNoHarmlessOneBlocksAMove(t *test
 	first.runStatements(first.connectDirectly(), "CREATE TABLE unordered (name text, old int INVISIBLE AUTO_INCREMENT, KEY (old))")
 	first.runStatements(admin, "INSERT INTO unordered VALUES ('a'), ('b'); USE mysql")
 	for text, expected := range map[string]string{
-		"USE shop; ALTER TABLE unordered DROP old, ADD id serial": "copy them into a new table",
-		"SET default_storage_engine = MyISAM":                     "leave default_storage_engine",
+		"USE shop; ALTER TABLE unordered DROP old, ADD id int AUTO_INCREMENT, ADD KEY (id)": "copy them into a new table",
+		"SET default_storage_engine = MyISAM":                                               "leave default_storage_engine",
 	} {
 		_, err := admin.ExecContext(first.getContext(), text)
 		require.ErrorContains(t, err, expected)

@@ -20,8 +20,8 @@ const (
 	headerSize   = 19
 	checksumSize = 4
 
-	serverIDOffset, sizeOffset, endOffset, flagsOffset = 5, 9, 13, 17
-	flagInUse, flagArtificial                          = 0x01, 0x20
+	typeOffset, serverIDOffset, sizeOffset, endOffset, flagsOffset = 4, 5, 9, 13, 17
+	flagInUse, flagArtificial                                      = 0x01, 0x20
 )
 
 // The types of event.
@@ -64,8 +64,14 @@ func (e Event) updateChecksum() Event {
 	return e
 }
 
+// updateSize also updates the checksum.
+func (e Event) updateSize() Event {
+	binary.LittleEndian.PutUint32(e[sizeOffset:], uint32(len(e)))
+	return e.updateChecksum()
+}
+
 // GetType returns the type code.
-func (e Event) GetType() byte { return e[4] }
+func (e Event) GetType() byte { return e[typeOffset] }
 
 // GetServerID returns the server_id of the event's first writer.
 func (e Event) GetServerID() uint32 { return binary.LittleEndian.Uint32(e[serverIDOffset:]) }
@@ -90,7 +96,7 @@ func (e Event) DecodeRotate() (fileName string, offset int64) {
 // NewRotate returns the artificial event with which a source begins the file fileName.
 func NewRotate(serverID uint32, fileName string) Event {
 	e := make(Event, headerSize, headerSize+8+len(fileName)+checksumSize)
-	e[4], e[flagsOffset] = TypeRotate, flagArtificial
+	e[typeOffset], e[flagsOffset] = TypeRotate, flagArtificial
 	binary.LittleEndian.PutUint32(e[serverIDOffset:], serverID)
 	binary.LittleEndian.PutUint32(e[sizeOffset:], uint32(cap(e)))
 	e = append(binary.LittleEndian.AppendUint64(e, FirstOffset), fileName...)

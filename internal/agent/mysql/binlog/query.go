@@ -59,6 +59,5 @@ func (e Event) DecodeQuery() (query Query, isQuery bool) {
 // ReplaceText returns a copy of e with another statement. query is the result of DecodeQuery.
 func (e Event) ReplaceText(query Query, text string) Event {
 	e = slices.Concat(e[:len(e)-checksumSize-len(query.Text)], Event(text), make(Event, checksumSize))
-	binary.LittleEndian.PutUint32(e[sizeOffset:], uint32(len(e)))
-	return e.updateChecksum()
+	return e.updateSize()
 }

@@ -45,8 +45,7 @@ func (e Event) WithTimeZone(zone, text string) Event {
 	added := append(Event{timeZoneCode, byte(len(zone))}, zone...)
 	e = slices.Concat(e[:statusEnd], added, e[statusEnd:statusEnd+int(e[schemaSizeOffset])+1], Event(text), make(Event, checksumSize))
 	binary.LittleEndian.PutUint16(e[statusSizeOffset:], statusSize+uint16(len(added)))
-	binary.LittleEndian.PutUint32(e[sizeOffset:], uint32(len(e)))
-	return e.updateChecksum()
+	return e.updateSize()
 }
 
 // PrecedesRows reports whether e has the text or a table of a statement whose rows follow.

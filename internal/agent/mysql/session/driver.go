@@ -5,7 +5,7 @@
 // and Capture name that state: cursors and every kind of lock block a handoff, and temporary tables and statements of PREPARE close the
 // session. The server does not show how often a session has taken a named lock.
 //
-// The gate reads SQL only for what no server reports or can be given: see savepoints.go, diagnostics.go and kill.go. CONNECTION_ID()
+// The gate reads SQL only for what no server reports or can be given: see savepoints.go, markers.go, diagnostics.go and kill.go. CONNECTION_ID()
 // gets a new value, but KILL accepts the earlier ones. The session's status counters, profiles and optimizer traces start again.
 package session
 
@@ -60,8 +60,9 @@ type Server struct {
 	greeting        atomic.Pointer[mysqlwire.Greeting]
 	instrumentation sharedRead[instrumentation]
 	rowCountReaders sharedRead[[]string]
-	insertReaders   readerCache
 	variableFilter  variableFilter
+	// timeZones has the results of GetTimeZone.
+	timeZones sync.Map
 	// batchQueues has the *batchQueue of each threadQuery.
 	batchQueues sync.Map
 	// accounts has the sharedRead of listRecentAccounts for each user name.
@@ -86,8 +87,6 @@ type Driver struct {
 	// RewriteRequest, if set, is given the text of each COM_QUERY and COM_STMT_PREPARE of under 16 MiB, with the default schema and the
 	// SQL mode. The server gets rewritten instead, unless that is nil.
 	RewriteRequest func(text []byte, schema string, mode sqltext.Mode) (rewritten []byte, observer ReplyObserver)
-	// GetInsertClassifier, if set, returns nil while no table has the agent's own key.
-	GetInsertClassifier func() InsertClassifier
 
 	// passwords has the last one that the server has accepted for each user. It serves caching_sha2_password's fast path.
 	passwords sync.Map

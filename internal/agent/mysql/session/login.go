@@ -222,7 +222,12 @@ func (s *Session) connectServer(dial driver.Dialer, schema string) (server io.Re
 		s.driver.passwords.Store(login.User, s.state.Password)
 	}
 	s.driver.connectionIDs.Store(clientID, greeting.ConnectionID)
-	context.AfterFunc(s.ctx, func() { s.driver.connectionIDs.CompareAndDelete(clientID, greeting.ConnectionID) })
+	timeZones := &s.server.timeZones
+	timeZones.Store(s.connectionID, s.settings["time_zone"])
+	context.AfterFunc(s.ctx, func() {
+		s.driver.connectionIDs.CompareAndDelete(clientID, greeting.ConnectionID)
+		timeZones.Delete(greeting.ConnectionID)
+	})
 	s.registerEarlierIDs()
 	ok, err := mysqlwire.DecodeOK(reply, false)
 	if s.state.Startup.Login.Capabilities&mysqlwire.ClientSessionTrack == 0 {

@@ -59,8 +59,8 @@ type expectedReply struct {
 	replacement []byte
 	// observer is a result of Driver.RewriteRequest.
 	observer ReplyObserver
-	// hidesInsertID is connection.drawsOwnKey.
-	hidesInsertID bool
+	// mayFail is that of a hidden step. predictMarker sets isAssignment for a request that is one SET.
+	mayFail, isAssignment bool
 
 	// predictSavepoint and predictDiagnostics set these.
 	savepoint                                       savepointState
@@ -80,7 +80,7 @@ func (r *replyScanner) beginHiddenStep() {
 		return
 	}
 	next := r.hiddenSteps[0]
-	r.hiddenSteps, r.expectedReply = r.hiddenSteps[1:], expectedReply{command: next.command, phase: phaseResult, statement: next.statement, isHidden: true}
+	r.hiddenSteps, r.expectedReply = r.hiddenSteps[1:], expectedReply{command: next.command, phase: phaseResult, statement: next.statement, isHidden: true, mayFail: next.mayFail}
 	if next.statement != nil {
 		r.phase = phasePrepared
 	}
@@ -158,9 +158,6 @@ func (s *Session) observeMessage(payload []byte) ([]byte, error) {
 	case payload[0] == mysqlwire.ReplyError:
 		return s.observeError(payload)
 	case r.phase == phaseResult && payload[0] == mysqlwire.ReplyOK:
-		if r.hidesInsertID {
-			payload = removeInsertID(payload)
-		}
 		return s.finishResult(payload, false)
 	case isEnd && (r.phase == phaseResult || r.phase == phaseRows):
 		return s.finishResult(payload, usesLegacyEOF)
@@ -202,6 +199,7 @@ func (s *Session) observeError(payload []byte) ([]byte, error) {
 		return payload, errSavepointLost
 	case r.isHidden && r.statement != nil:
 		r.statement.failure = slices.Clone(payload)
+	case r.mayFail:
 	case r.isHidden:
 		s.scriptErr = fmt.Errorf("cannot restore the state of the session: %w", failure)
 	default:
@@ -264,12 +262,14 @@ func (s *Session) finishReply(ok mysqlwire.OK, hasRowCount bool) {
 func (s *Session) resetState() {
 	state := &s.state
 	state.Statements, state.Context = map[uint32]*statement{}, parserContext{Schema: state.Context.Schema}
-	state.HasSeeds, state.LacksInsertID, state.MayLackSavepoint, s.replies.savepoint = false, false, false, savepointNone
+	s.server.timeZones.Delete(s.connectionID)
+	state.HasSeeds, state.MayLackSavepoint, s.replies.savepoint = false, false, savepointNone
 	s.longDataCount, s.hasUnrecordedStatement, s.hasCharacteristics, s.settings, s.unknownNames = 0, false, false, nil, contextNames
 }
 
 func (s *Session) observeOK(ok mysqlwire.OK) {
 	s.status = ok.Status
+	defer s.updateMarker(s.getExpressionVariables(), ok.Status&mysqlwire.StatusInTransaction != 0)
 	var hasCharset, hasCollation bool
 	for changes := (mysqlwire.Decoder{Rest: ok.Changes}); len(changes.Rest) > 0; {
 		kind, entry := changes.ReadInteger(1), mysqlwire.Decoder{Rest: changes.ReadText()}

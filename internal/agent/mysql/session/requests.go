@@ -83,8 +83,8 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 	}
 	if output, err = s.beginCommand(packet); err != nil {
 		r.isContinued, s.replies.phase = false, phaseNone
-	} else {
-		s.observeInsertID()
+	} else if s.status&mysqlwire.StatusInTransaction != 0 && len(payload) <= maxRetainedSize {
+		s.predictMarker(s.findRequestText(payload))
 	}
 	return consumedCount, output, err
 }
@@ -114,7 +114,7 @@ func (s *Session) buildPrelude(payload []byte) (p script) {
 		s.unknownNames, s.lacksRowCount = nil, s.lacksRowCount || s.rowCount > 0
 	}
 	if len(p.steps) == 0 {
-		s.addInsertIDPrelude(&p, payload)
+		s.addMarker(&p, payload)
 	}
 	return p
 }

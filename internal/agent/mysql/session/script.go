@@ -18,7 +18,7 @@ type step struct {
 	text    string
 	// statement is set for mysqlwire.CommandPrepare. An error of the server leaves it unprepared.
 	statement *statement
-	// mayFail ignores an error of the server. It and handleResult apply only in runScript.
+	// mayFail ignores an error of the server. handleResult applies only in runScript.
 	mayFail      bool
 	handleResult func(mysqlwire.Result) error
 }

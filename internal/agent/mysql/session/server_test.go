@@ -43,7 +43,7 @@ func TestSessionsOfAServerWithOtherDefaults(t *testing.T) {
 	t.Run("CONNECTION_ID() changes, as a dry run says", s.testConnectionID)
 	t.Run("KILL accepts a CONNECTION_ID() of an earlier server", s.testKillByEarlierID)
 	t.Run("replies equal those of a direct connection", s.testDifferential)
-	t.Run("the agent's key does not show in any reply", s.testInsertID)
+	t.Run("a marker does not show in any reply", s.testMarkers)
 }
 
 func (s *testServer) testVariableClasses(t *testing.T) {

@@ -43,8 +43,7 @@ type connection struct {
 	// rowCount is ROW_COUNT(). With lacksRowCount the server has another value, and with lacksConditions it has no warnings.
 	rowCount                       int64
 	lacksRowCount, lacksConditions bool
-	// drawsOwnKey describes the request that is about to begin, and hasSavedInsertID is set if insertIDVariable has its LAST_INSERT_ID().
-	drawsOwnKey, hasSavedInsertID bool
+	markers                        markerState
 	// scriptErr is set once a request of beginScript has failed.
 	scriptErr error
 	// hasCharacteristics is set from SET TRANSACTION to the end of the transaction that it applies to.

@@ -60,8 +60,6 @@ type state struct {
 	MayLackSavepoint bool
 	// HasSeeds is set once the client has seeded RAND().
 	HasSeeds bool
-	// LacksInsertID is set while LAST_INSERT_ID() must be that in insertIDVariable.
-	LacksInsertID bool
 	// HasReadConnectionID is set once a request has named CONNECTION_ID.
 	HasReadConnectionID bool
 	// ConnectionIDs has the last ids that such a session has had.

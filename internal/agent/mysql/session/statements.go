@@ -63,6 +63,9 @@ func (s *Session) observeVariable(name, value string) {
 	case "rand_seed1", "rand_seed2":
 		s.state.HasSeeds = true
 	default:
+		if name == "time_zone" && s.connectionID != 0 {
+			s.server.timeZones.Store(s.connectionID, value)
+		}
 		// The statements that were prepared earlier share the map.
 		if current, exists := s.settings[name]; (!exists || current != value) && slices.Contains(resolutionNames, name) {
 			s.hasChangedTableVariable = s.hasChangedTableVariable || exists && slices.Contains(tableVariableNames, name)

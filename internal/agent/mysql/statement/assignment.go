@@ -85,7 +85,9 @@ func ChangesGTIDHistory(tokens sqltext.Statement) bool {
 			return true
 		}
 	}
-	return tokens.HasPrefix("RESET", "BINARY", "LOGS")
+	// RESET takes a list, and can follow the head of a stored program.
+	start := slices.IndexFunc(tokens, func(token sqltext.Token) bool { return token.Is("RESET") })
+	return start >= 0 && slices.ContainsFunc(splitList(tokens[start+1:]), func(option sqltext.Statement) bool { return option.HasPrefix("BINARY", "LOGS") })
 }
 
 // FindLoggingChange returns sql_log_bin or binlog_format if the statement may give it a session value with which the standbys would differ.

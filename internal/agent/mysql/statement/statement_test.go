@@ -85,12 +85,14 @@ func TestOnlyTheEngineOfAPermanentTableIsFound(t *testing.T) {
 	}
 }
 
-func TestOnlyAnAlterationThatCanRemoveTheKeyIsFound(t *testing.T) {
-	for text, expected := range map[string]bool{
-		"ALTER TABLE t DROP PRIMARY KEY": true, "DROP INDEX `PRIMARY` ON t": true, "ALTER TABLE t DROP COLUMN ID": true,
-		"ALTER TABLE t DROP name": false, "ALTER TABLE t MODIFY id bigint": false, "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (name)": false,
+func TestANumberingIsUniqueOnlyIfItsColumnAloneIsAKey(t *testing.T) {
+	for clauses, expected := range map[string]bool{
+		"ADD id serial": true, "ADD id int AUTO_INCREMENT PRIMARY KEY FIRST": true, "ADD CONSTRAINT c PRIMARY KEY (`ID`), ADD id int AUTO_INCREMENT": true,
+		"ADD id int AUTO_INCREMENT, ADD UNIQUE KEY u (id)": true, "ADD id int AUTO_INCREMENT, ADD KEY (id), ADD UNIQUE (name)": false,
+		"ADD id int AUTO_INCREMENT, ADD PRIMARY KEY (id, day)": false, "ADD (name int UNIQUE, id int AUTO_INCREMENT), ADD KEY (id)": false,
 	} {
-		require.Equal(t, expected, MayRemoveKey(splitAll(text)[0], []string{"id"}), text)
+		numbering, _ := FindNumbering(splitAll("ALTER TABLE t " + clauses)[0], "s")
+		require.Equal(t, expected, numbering.IsUnique, clauses)
 	}
 }
 

@@ -49,55 +49,6 @@ func GetAlteredTable(tokens sqltext.Statement, defaultSchema string) (table Name
 	return table, tokens.HasPrefix("ALTER", "TABLE")
 }
 
-// AddInvisibleKey returns the edit that gives a new permanent table without a primary key the one of sql_generate_invisible_primary_key.
-// It leaves a table that could not have that key, or whose columns the statement does not list.
-func AddInvisibleKey(tokens sqltext.Statement) (edit Edit, isNeeded bool) {
-	_, start := findCreatedTable(tokens, "")
-	if !tokens.HasPrefix("CREATE", "TABLE") || len(tokens) == maxTokenCount || !tokens.Get(start).Is("(") ||
-		tokens.Get(start+1).Is("(", "LIKE", "SELECT", "WITH", "TABLE", "VALUES") {
-		return edit, false
-	}
-	for index, token := range tokens {
-		if isPrimaryKey(tokens, index) || token.Is("AUTO_INCREMENT", "SERIAL", "PARTITION") || strings.EqualFold(token.GetName(), "my_row_id") {
-			return edit, false
-		}
-	}
-	return Edit{Offset: tokens[start].Offset + 1, Text: KeyColumn + " PRIMARY KEY, "}, true
-}
-
-// isPrimaryKey reports whether the token at index is the KEY of a primary key's definition. A column's attribute may lack PRIMARY.
-func isPrimaryKey(tokens sqltext.Statement, index int) bool {
-	return tokens[index].Is("KEY") && !tokens.Get(index-1).Is("(", ",", "UNIQUE", "FOREIGN", "FULLTEXT", "SPATIAL", "BY", "LINEAR")
-}
-
-// CreatesTableWithoutKey reports whether the statement is a CREATE TABLE whose definition has no primary key.
-func CreatesTableWithoutKey(tokens sqltext.Statement) bool {
-	_, start := findCreatedTable(tokens, "")
-	for index := range tokens {
-		if isPrimaryKey(tokens, index) {
-			return false
-		}
-	}
-	return tokens.HasPrefix("CREATE", "TABLE") && tokens.Get(start).Is("(")
-}
-
-// MayRemoveKey reports whether the statement can leave a table without a key. keyColumns are those of its primary key, if it has one.
-// Otherwise a unique key serves, while its columns are NOT NULL.
-func MayRemoveKey(tokens sqltext.Statement, keyColumns []string) bool {
-	hasToken := func(candidates ...string) bool {
-		return slices.ContainsFunc(tokens, func(token sqltext.Token) bool { return sqltext.Token{Text: token.GetName()}.Is(candidates...) })
-	}
-	for index, token := range tokens {
-		if token.Is("PRIMARY") && tokens.Get(index+1).Is("KEY") && !tokens.Get(index-1).Is("DROP") {
-			return false
-		}
-	}
-	if len(keyColumns) == 0 {
-		return hasToken("DROP", "MODIFY", "CHANGE")
-	}
-	return hasToken("DROP") && (hasToken("PRIMARY") || hasToken(keyColumns...))
-}
-
 // FindCounterReset returns the table whose AUTO_INCREMENT counter the statement may lower.
 func FindCounterReset(tokens sqltext.Statement, defaultSchema string) (table Name, isFound bool) {
 	switch {
@@ -144,8 +95,8 @@ type Numbering struct {
 	// CounterColumns are the other columns that the statement redefines, unless it sets the counter itself. If one of them was the
 	// AUTO_INCREMENT column, the numbers continue from its counter. Otherwise they begin at 1, even if that column is dropped.
 	CounterColumns []string
-	// AddsKey is set if the statement has a keyword that can define an index.
-	AddsKey bool
+	// AddsKey is set if the statement has a keyword that can define an index, and IsUnique if it makes Column alone a unique key.
+	AddsKey, IsUnique bool
 	// clauseOffset is that of the first clause.
 	clauseOffset int
 	// algorithm is the value of the last ALGORITHM clause, if there is one.
@@ -181,10 +132,15 @@ func FindNumbering(tokens sqltext.Statement, defaultSchema string) (numbering Nu
 	}
 	numbering = Numbering{Table: table, NewTable: table, clauseOffset: tokens[firstIndex].Offset}
 	hasCounter := false
+	var uniqueColumns []string
 	for _, clause := range splitList(tokens[firstIndex:]) {
 		for index, token := range clause {
 			hasCounter = hasCounter || token.Is("AUTO_INCREMENT") && isOptionValue(clause.Get(index+1))
 			numbering.AddsKey = numbering.AddsKey || token.Is("KEY", "INDEX", "UNIQUE", "SERIAL")
+		}
+		start := slices.IndexFunc(clause, func(token sqltext.Token) bool { return token.Is("(") })
+		if clause.HasPrefix("ADD") && start > 0 && clause.Get(start+2).Is(")") && (clause.Get(1).Is("PRIMARY", "UNIQUE") || clause.Get(1).Is("CONSTRAINT") && clause.Get(3).Is("PRIMARY", "UNIQUE")) {
+			uniqueColumns = append(uniqueColumns, strings.ToLower(clause[start+1].GetName()))
 		}
 		switch {
 		case clause.Get(0).Is("ALGORITHM"):
@@ -200,6 +156,7 @@ func FindNumbering(tokens sqltext.Statement, defaultSchema string) (numbering Nu
 	if hasCounter {
 		numbering.CounterColumns = nil
 	}
+	numbering.IsUnique = numbering.IsUnique || slices.Contains(uniqueColumns, strings.ToLower(numbering.Column))
 	return numbering, isFound
 }
 
@@ -218,6 +175,7 @@ func (n *Numbering) readColumns(clause sqltext.Statement) bool {
 			isSerial := definition[index].Is("SERIAL") && (index == 1 && !definition[0].Is("INDEX", "KEY", "UNIQUE", "CONSTRAINT") || definition.Get(index+1).Is("DEFAULT"))
 			if depth == 0 && index > 0 && (isAttribute || isSerial) {
 				n.OldColumn, n.Column = oldColumn, definition[0].GetName()
+				n.IsUnique = isSerial || slices.ContainsFunc(definition, func(token sqltext.Token) bool { return token.Is("KEY", "UNIQUE") })
 				return true
 			}
 		}
