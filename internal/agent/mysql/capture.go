@@ -86,6 +86,8 @@ type capture struct {
 	// tableTraits is indexed by binlog.Event.GetTableKey, and timeZones has the last one that was read for a connection. Only readStream uses them.
 	tableTraits map[string]tableTraits
 	timeZones   map[uint32]string
+	// lastScanNumber is the sequence number of the current file's last transaction for which a standby scans a table. Only readStream uses it.
+	lastScanNumber uint64
 	// schemaChangedAt and conversionRequestedAt are Unix times in nanoseconds, and savepointsExpireAt is one in seconds.
 	schemaChangedAt, conversionRequestedAt, savepointsExpireAt atomic.Int64
 	properties                                                 propertyReader
@@ -246,7 +248,7 @@ func (c *capture) switchFile(position binlogPosition) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previous := c.file
-	c.file, c.fileIndex = file, position.fileIndex
+	c.file, c.fileIndex, c.lastScanNumber = file, position.fileIndex, 0
 	return previous.Close()
 }
 
@@ -289,6 +291,11 @@ func hasBufferedTransaction(stream *bufio.Reader) bool {
 // appendTransaction takes the offset of event in the current file. The log gets the events of a compressed transaction one by one.
 func (c *capture) appendTransaction(stream *bufio.Reader, event binlog.Event, offset int64, pool *sql.DB) (size int64, err error) {
 	transaction, err := event.DecodeTransaction()
+	if err != nil {
+		return 0, err
+	}
+	// A scan locks each row. It would wait for a later transaction, which waits for its commit, and an applier can miss that deadlock.
+	event = event.WithDependency(c.lastScanNumber)
 	isLogged := c.logged.Contains(transaction.ID)
 	// head has the GTID and BEGIN until the next event has decided on an annotation, which precedes them.
 	var head []binlog.Event
@@ -318,6 +325,9 @@ func (c *capture) appendTransaction(stream *bufio.Reader, event binlog.Event, of
 			break
 		}
 		event, err = readEvent(stream)
+	}
+	if writer.needsScan {
+		c.lastScanNumber = transaction.SequenceNumber
 	}
 	return size, err
 }

@@ -131,6 +131,7 @@ func requestOffer(connection net.Conn, request copyRequest) (offer copyOffer, er
 // replaceData follows Upstream.AwaitRebuild. It keeps the entries called backupNames until the copy is complete.
 func (e *Engine) replaceData(ctx context.Context, upstream engine.Upstream, defect error, backupNames []string) error {
 	slog.Warn("replacing the data by a copy", "resource", e.Resource.Name, "reason", defect)
+	e.failedStarts = failedStarts{isCopyUntested: e.failedStarts.count >= maxFailedStartCount}
 	upstream.ReportRebuild()
 	e.Downstreams.Reset()
 	e.Reset()

@@ -55,6 +55,7 @@ type Engine struct {
 	voterCount atomic.Int32
 	// hasRecipient, which the mode-changing methods own, is set while the data of a copy's temporary server is usable.
 	hasRecipient bool
+	failedStarts failedStarts
 	donor        donorSlot
 
 	mutex sync.Mutex

@@ -15,7 +15,6 @@ import (
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 const listItems = "SELECT COALESCE(GROUP_CONCAT(id ORDER BY id), '') FROM shop.items"
@@ -237,11 +236,42 @@ func TestTheGTIDsOfAPrimaryAreNeitherResetNorExtended(t *testing.T) {
 	require.ErrorContains(t, first.WatchCommits(first.getContext(), testTimeout), "binary log")
 }
 
-func TestKnownBugADirectClientMakesThePrimaryErrantByGTIDPurged(t *testing.T) {
-	first, _ := startPair(t)
-	first.runStatements(first.connectDirectly(), "SET GLOBAL gtid_purged = '+"+newUUID()+":1-7'")
+func TestTheGTIDsThatADirectClientHasPurgedMakeNoReplicaErrant(t *testing.T) {
+	first, second := startPair(t)
+	source := newUUID()
+	first.runStatements(first.connectDirectly(), "SET GLOBAL gtid_purged = '+"+source+":1-7'; SET sql_log_bin = 0; INSERT INTO items (id) VALUES (2)")
+	first.runComparisons(second)
+	require.Equal(t, "1,2", first.requireEqualValue(second, listItems), "a copy has those GTIDs too")
+
+	first.runStatements(first.connectDirectly(), "SET GLOBAL gtid_purged = '+"+source+":8'")
+	_, err := first.Seal(first.getContext())
+	require.NoError(t, err)
 	_, defect := first.freeze()
-	knownbug.Expect(t, "H173", errors.Is(defect, engine.ErrNeedsOperator), "the former primary has errant GTIDs")
+	require.NoError(t, defect)
+	second.lead(2, first)
+	second.runStatements(second.connectDirectly(), fmt.Sprintf(`SET gtid_next = '%[1]s:8'; INSERT INTO items (id) VALUES (8);
+		SET gtid_next = '%[1]s:9'; INSERT INTO items (id) VALUES (9); SET gtid_next = AUTOMATIC; SET sql_log_bin = 1`, source))
+	require.Equal(t, "1,2,9", second.requireEqualValue(first, listItems))
+	second.runComparisons(first)
+	require.Zero(t, first.getCopyCount())
+}
+
+func TestAStandbyThatFailsAtEachStartIsCopiedOnlyIfItsDataIsTheCause(t *testing.T) {
+	first, second := startPair(t)
+	second.stopFollowing()
+	second.Reset()
+	upstream := testUpstream{source: first, receiver: second}
+	require.NoError(t, os.WriteFile(second.getPath(optionFileName), []byte("[mysqld]\nsql-mode = UNKNOWN\n"), 0o600))
+	for range maxFailedStartCount + 1 {
+		require.ErrorContains(t, second.Follow(second.getContext(), upstream), "the server has exited")
+	}
+	require.False(t, second.IsEmpty())
+
+	require.NoError(t, errors.Join(os.Remove(second.getPath(optionFileName)), os.Truncate(second.getPath(dataMarkerName), 100)))
+	second.follow(first)
+	first.runStatements(first.connect("shop"), "INSERT INTO items (id) VALUES (2)")
+	require.Equal(t, "1,2", first.requireEqualValue(second, listItems))
+	require.Equal(t, 1, second.getCopyCount())
 }
 
 func TestANewKeyNumbersTheRowsAlikeOnEachReplica(t *testing.T) {

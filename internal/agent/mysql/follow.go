@@ -43,7 +43,11 @@ type streamReply struct {
 }
 
 func encodeDescription(state txlog.State) (engine.Description, error) {
-	state.Properties = nil // They can exceed the size of a frame.
+	// The other properties can exceed the size of a frame.
+	purged := state.Properties[purgedKey]
+	if state.Properties = nil; purged != "" {
+		state.Properties = txlog.Properties{purgedKey: purged}
+	}
 	encoded, err := json.Marshal(state)
 	return engine.Description{SystemID: state.SystemID, Position: state.GetEnd(), Configuration: encoded}, err
 }
@@ -68,6 +72,7 @@ func (e *Engine) Follow(ctx context.Context, upstream engine.Upstream) error {
 	replay, err := e.ensureReplayer(ctx)
 	switch {
 	case err != nil:
+		err = e.diagnoseFailedStarts(err)
 	case replay.getApplierDefect() != nil:
 		err = e.replaceFailingReplica(ctx, upstream, replay, replay.getApplierDefect())
 	default:

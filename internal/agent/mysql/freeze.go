@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"slices"
 
 	"siteshift.example/siteshift/internal/agent/engine"
 	"siteshift.example/siteshift/internal/agent/mysql/gtid"
@@ -23,9 +22,9 @@ var errDiverged = errors.New("the data does not match the transaction log")
 
 // checkExecuted returns an error unless the log with state accounts for each transaction in executed.
 func checkExecuted(executed gtid.Set, state txlog.State) error {
-	excess := executed.Subtract(state.GTIDs)
+	excess := executed.Subtract(state.GTIDs).Subtract(getPurgedGTIDs(state.Properties))
 	for source := range maps.Keys(excess) {
-		if !slices.ContainsFunc(state.Epochs, func(epoch txlog.Epoch) bool { return epoch.ServerUUID == source.GetUUID() }) {
+		if !hasElectedSource(state, source) {
 			return fmt.Errorf("%w: it has the errant transactions %s, which no elected primary has written; save what you need of them, and empty the data directory",
 				engine.ErrNeedsOperator, excess)
 		}

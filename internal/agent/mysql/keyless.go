@@ -22,19 +22,21 @@ const (
 // with rows becomes a statement of its own, and so has its own flags.
 type keylessWriter struct {
 	zoneWriter
-	// tables are those of the current statement, and hasKeylessTable is set if one has a format.
+	// tables are those of the current statement, and hasKeylessTable is set if one has no key.
 	tables          []*mappedTable
 	hasKeylessTable bool
 	// needsTableMap is set once the log has the end of a statement that the primary's log continues.
 	needsTableMap bool
+	// needsScan is set once the transaction has updated or deleted a row without a key.
+	needsScan bool
 }
 
 type mappedTable struct {
+	tableTraits
 	tableMap binlog.Event
 	// format is nil unless the table's changes go into batches.
-	format        binlog.RowFormat
-	hasForeignKey bool
-	batch         rowBatch
+	format binlog.RowFormat
+	batch  rowBatch
 }
 
 // rowBatch has either updates or deletions.
@@ -49,8 +51,10 @@ type rowBatch struct {
 func (w *keylessWriter) appendEvent(event binlog.Event, isLast bool) (err error) {
 	if event.GetTableKey() != nil {
 		table := &mappedTable{tableMap: event}
-		if traits := w.getTableTraits(event); traits.needsBatches {
-			table.format, table.hasForeignKey, w.hasKeylessTable = event.DecodeRowFormat(), traits.hasForeignKey, true
+		if traits := w.getTableTraits(event); traits.isKeyless {
+			if table.tableTraits, w.hasKeylessTable = traits, true; !traits.isReferenced {
+				table.format = event.DecodeRowFormat()
+			}
 		}
 		w.tables = append(w.tables, table)
 	}
@@ -81,6 +85,7 @@ func (w *keylessWriter) appendRows(event binlog.Event) (err error) {
 	if changed == nil {
 		return errors.New("an event has the rows of a table that its statement has not mapped")
 	}
+	w.needsScan = w.needsScan || changed.isKeyless && event.GetType() != binlog.TypeWriteRows
 	changes := changed.format.DecodeChanges(event)
 	if changes == nil {
 		// The event may depend on an earlier change of its own table, or cascade to one.

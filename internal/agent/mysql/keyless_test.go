@@ -3,11 +3,14 @@ package mysql
 import (
 	"database/sql"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/mysql/binlog"
+	"siteshift.example/siteshift/internal/agent/mysql/txlog"
 	"siteshift.example/siteshift/internal/lab/toolchain"
 	"siteshift.example/siteshift/test/knownbug"
 )
@@ -122,6 +125,30 @@ func TestAStandbyScansATableWithoutAKeyOnceForAStatement(t *testing.T) {
 	second.awaitReplay(first)
 	require.Equal(t, "1", second.readValue("SELECT COUNT_FETCH < 5000 FROM performance_schema.table_io_waits_summary_by_table WHERE OBJECT_NAME = 'large'"))
 	first.requireEqualTables(second, "large", "audit")
+}
+
+func TestNoTransactionOvertakesOneThatScansATableWithoutAKey(t *testing.T) {
+	first, _ := startPair(t)
+	scanning, other := first.connectDirectly(), first.connectDirectly()
+	first.runStatements(scanning, "CREATE TABLE names (name text); INSERT INTO names VALUES ('a')")
+	first.runStatements(other, "BEGIN; INSERT INTO items (id) VALUES (2)")
+	log := first.log.Load()
+	reader, err := log.NewReader(log.GetProgress().Published)
+	require.NoError(t, err)
+	defer reader.Close()
+	first.runStatements(scanning, "DELETE FROM names")
+	first.runStatements(other, "COMMIT")
+	var beginnings []binlog.Event
+	for len(beginnings) < 2 {
+		record, err := reader.ReadRecord()
+		require.NoError(t, err)
+		if record.GetKind() == txlog.KindBegin {
+			beginnings = append(beginnings, slices.Clone(record.GetPayload()))
+		}
+	}
+	scan, err := beginnings[0].DecodeTransaction()
+	require.NoError(t, err)
+	require.Equal(t, beginnings[1].WithDependency(scan.SequenceNumber), beginnings[1], "it has that dependency already")
 }
 
 func TestTheChangesOfATableWithoutAKeyKeepTheirOrderAndTheirCascades(t *testing.T) {

@@ -64,10 +64,13 @@ func (e *Engine) beginEpoch(ctx context.Context, replay *replayer, epoch domain.
 	if err == nil {
 		err = checkExecuted(executed, log.GetState())
 	}
+	properties := log.GetProperties()
+	if err == nil {
+		err = running.restorePurgedGTIDs(ctx, properties, executed)
+	}
 	if err != nil {
 		return err
 	}
-	properties := log.GetProperties()
 	unloggedAt, err := e.restoreProperties(ctx, running, properties)
 	if err != nil {
 		return err

@@ -43,6 +43,8 @@ const (
 	comparisonPrefix = "comparison/"
 	// assignmentKey maps to the primary's UUID, and the last time at which any of its sessions has set sql_log_bin.
 	assignmentKey = "sql_log_bin"
+	// purgedKey maps to the GTIDs that SET GLOBAL gtid_purged has added (purgedgtids.go).
+	purgedKey = "gtid_purged"
 	// completeKey exists once all the others have been read.
 	completeKey = "complete"
 )
@@ -129,7 +131,7 @@ func (c *capture) updateProperties(ctx context.Context, isComplete bool) (domain
 	if hasNewSchema {
 		err = errors.Join(err, c.readProcedures(ctx, previous, changes))
 	}
-	if err = errors.Join(err, c.readSavepointCount(ctx), c.repairDivisions(ctx, changes)); err != nil {
+	if err = errors.Join(err, c.readPurgedGTIDs(ctx, previous, changes), c.readSavepointCount(ctx), c.repairDivisions(ctx, changes)); err != nil {
 		delete(changes, completeKey)
 	} else if r.readAt = startedAt; isDue {
 		r.completedAt = startedAt

@@ -12,6 +12,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/mysql/digest"
 	"siteshift.example/siteshift/internal/agent/mysql/gtid"
+	"siteshift.example/siteshift/internal/agent/mysql/txlog"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/link"
@@ -60,16 +61,17 @@ func (c *capture) beginSnapshot(ctx context.Context, running *server, snapshot *
 	// A canceled statement would end the snapshot's connection, so only the caller's context does that.
 	stalling, cancel := context.WithTimeout(ctx, snapshotStallTimeout*time.Duration(1+failureCount/5))
 	defer cancel()
-	err := clock.WaitUntil(stalling, promotionPollInterval, func() error { return running.checkExecutedEquals(ctx, state.GTIDs) })
+	err := clock.WaitUntil(stalling, promotionPollInterval, func() error { return running.checkExecutedEquals(ctx, state.GTIDs, c.log) })
 	if err == nil {
-		err = errors.Join(snapshot.Begin(ctx), running.checkExecutedEquals(ctx, state.GTIDs))
+		err = errors.Join(snapshot.Begin(ctx), running.checkExecutedEquals(ctx, state.GTIDs, c.log))
 	}
 	return state.GTIDs, state.GetEnd(), err
 }
 
-func (s *server) checkExecutedEquals(ctx context.Context, expected gtid.Set) error {
+func (s *server) checkExecutedEquals(ctx context.Context, expected gtid.Set, log *txlog.Log) error {
 	executed, err := s.readExecuted(ctx)
-	if missing, excess := expected.Subtract(executed), executed.Subtract(expected); err == nil && len(missing)+len(excess) > 0 {
+	missing, excess := expected.Subtract(executed), executed.Subtract(expected).Subtract(getPurgedGTIDs(log.GetProperties()))
+	if err == nil && len(missing)+len(excess) > 0 {
 		err = fmt.Errorf("the server lacks the transactions [%s] of the snapshot, and has [%s] beyond it", missing, excess)
 	}
 	return err
@@ -151,7 +153,7 @@ func (r *replayer) beginSnapshot(ctx context.Context, cancel context.CancelFunc,
 	if err := r.awaitApplied(ctx, request.GTIDs); err != nil {
 		return nil, err
 	}
-	return request.Tables, errors.Join(snapshot.Begin(ctx), r.server.checkExecutedEquals(ctx, request.GTIDs))
+	return request.Tables, errors.Join(snapshot.Begin(ctx), r.server.checkExecutedEquals(ctx, request.GTIDs, r.log))
 }
 
 // awaitApplied fails if the applier has stopped short of expected.

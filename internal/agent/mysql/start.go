@@ -43,8 +43,12 @@ func (e *Engine) ensureServer(ctx context.Context) (*server, error) {
 		return running, nil
 	}
 	if err := running.awaitStart(ctx, e.Process); err != nil {
+		if ctx.Err() == nil {
+			e.failedStarts.count++
+		}
 		return nil, err
 	}
+	e.failedStarts = failedStarts{}
 	if err := e.configureServer(ctx, running); err != nil {
 		return nil, err
 	}

@@ -20,8 +20,8 @@ const tableTraitsQuery = `SELECT '', CONCAT_WS(' ', IF(MAX(expression <> '') AND
 type tableTraits struct {
 	// usesZone and usesEncryptionMode are set if an expression of the table may depend on that variable (timezone.go).
 	usesZone, usesEncryptionMode bool
-	// needsBatches is set for a table without a key that no foreign key refers to (keyless.go). Only such a table has hasForeignKey.
-	needsBatches, hasForeignKey bool
+	// isReferenced and hasForeignKey are read only with isKeyless (keyless.go).
+	isKeyless, isReferenced, hasForeignKey bool
 }
 
 // getTableTraits returns the zero value unless event is a table map. After a failure to find out, only usesZone is set.
@@ -41,7 +41,7 @@ func (w *zoneWriter) getTableTraits(event binlog.Event) tableTraits {
 		counts := w.readValues(func(ctx context.Context, pool *sql.DB) (map[string]string, error) {
 			return readPairs(ctx, pool, foreignKeyQuery, schema, table, schema, table)
 		})
-		traits.needsBatches, traits.hasForeignKey = counts["incoming"] == "0", counts["outgoing"] != "0"
+		traits.isKeyless, traits.isReferenced, traits.hasForeignKey = true, counts["incoming"] != "0", counts["outgoing"] != "0"
 	}
 	if w.readErr != nil {
 		return tableTraits{usesZone: true}

@@ -152,6 +152,18 @@ func (e Event) DecodeTransaction() (transaction Transaction, err error) {
 	return transaction, d.Err
 }
 
+// WithDependency returns e, which begins a transaction, or a copy that an applier starts only after the one with sequenceNumber
+// and all earlier ones have committed. It leaves a tagged GTID, whose fields have no fixed size.
+func (e Event) WithDependency(sequenceNumber uint64) Event {
+	const lastCommittedOffset = headerSize + 1 + 16 + 8 + 1
+	if e.GetType() != TypeGTID || binary.LittleEndian.Uint64(e[lastCommittedOffset:]) >= sequenceNumber {
+		return e
+	}
+	e = slices.Clone(e)
+	binary.LittleEndian.PutUint64(e[lastCommittedOffset:], sequenceNumber)
+	return e.updateChecksum()
+}
+
 // decodeTagged reads numbered fields of variable length, up to the transaction's size.
 func decodeTagged(d *mysqlwire.Decoder) (transaction Transaction) {
 	const fieldUUID, fieldNumber, fieldTag, fieldSequenceNumber, fieldSize = 1, 2, 3, 5, 8

@@ -26,12 +26,9 @@ func (d *Driver) GetGreeting(ctx context.Context, dial func() (io.Reader, error)
 		server.greeting.Store(&first)
 	}
 	greeting := *server.greeting.Load()
-	// SET GLOBAL changes the status flags.
-	err = scanRows(ctx, server.Inspector, "SELECT '', @@global.autocommit, @@global.sql_mode", func(_, autocommit, sqlMode string) {
-		if greeting.Status = 0; autocommit == "1" {
-			greeting.Status |= mysqlwire.StatusAutocommit
-		}
-		if strings.Contains(sqlMode, "NO_BACKSLASH_ESCAPES") {
+	// SET GLOBAL changes only this status flag. That of autocommit is always set.
+	err = scanRows(ctx, server.Inspector, "SELECT '', '', @@global.sql_mode", func(_, _, sqlMode string) {
+		if greeting.Status &^= mysqlwire.StatusNoBackslashEscapes; strings.Contains(sqlMode, "NO_BACKSLASH_ESCAPES") {
 			greeting.Status |= mysqlwire.StatusNoBackslashEscapes
 		}
 	})
@@ -42,10 +39,9 @@ func (d *Driver) GetGreeting(ctx context.Context, dial func() (io.Reader, error)
 // checkGreeting refuses a client that has been told another character set or way of escaping than the server has.
 func (s *Session) checkGreeting(actual mysqlwire.Greeting) error {
 	s.server.greeting.Store(&actual)
-	const compared = mysqlwire.StatusAutocommit | mysqlwire.StatusNoBackslashEscapes
 	told := s.state.Startup
-	if s.state.Phase == loggedIn || told.Collation == 0 || told.Collation == actual.Collation && (told.Status^actual.Status)&compared == 0 {
+	if s.state.Phase == loggedIn || told.Collation == 0 || told.Collation == actual.Collation && (told.Status^actual.Status)&mysqlwire.StatusNoBackslashEscapes == 0 {
 		return nil
 	}
-	return refuseLogin(told.Sequence, mysqlwire.NewRetryableError("the server's character set, SQL mode or autocommit has changed since the greeting; connect again"))
+	return refuseLogin(told.Sequence, mysqlwire.NewRetryableError("the server's character set or SQL mode has changed since the greeting; connect again"))
 }

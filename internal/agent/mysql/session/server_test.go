@@ -74,6 +74,16 @@ func (s *testServer) testGreeting(t *testing.T) {
 	startup := mysqlwire.Startup{Login: buildLogin("shop", "", 0), Collation: greeting.Collation, Status: greeting.Status}
 	_, err := s.tryConnect(t, startup, "192.0.2.7")
 	require.NoError(t, err)
+
+	s.runStatements(t, "SET GLOBAL autocommit = 0")
+	startup.Status = s.readGreeting(t).Status
+	c, err := s.tryConnect(t, startup, "192.0.2.7")
+	s.runStatements(t, "SET GLOBAL autocommit = 1")
+	require.NoError(t, err)
+	require.Equal(t, s.server.greeting.Load().Status, startup.Status, "that of the server's own greeting")
+	require.NoError(t, c.move())
+	require.Equal(t, "0", c.query("SELECT @@autocommit"))
+
 	s.runStatements(t, "SET GLOBAL sql_mode = ''")
 	defer s.runStatements(t, "SET GLOBAL sql_mode = '"+s.server.Defaults["sql_mode"]+"'")
 	require.Equal(t, uint16(mysqlwire.StatusAutocommit), s.readGreeting(t).Status)
