@@ -236,11 +236,15 @@ func (e *Engine) Promote(ctx context.Context, goal ownership.Goal) error {
 		return err
 	}
 	e.tagScriptCursors(ctx, goal.Epoch)
+	if isResuming {
+		e.importScripts(ctx)
+	}
 	e.awaitRequiredReplicas(ctx)
 	if goal.Lossless || isResuming {
 		e.expectSessions(ctx)
 	}
 	go e.watchConfiguration(ctx)
+	go e.watchScripts(ctx)
 	go e.trackOwnTime(ctx)
 	if e.Resource.Cache {
 		return nil
@@ -349,5 +353,5 @@ func (e *Engine) IsUnproven() bool { return e.isUnproven.Load() }
 
 // Preflight implements engine.Engine. It sends the scripts and the configuration ahead, so that Seal seldom has to.
 func (e *Engine) Preflight(ctx context.Context) error {
-	return errors.Join(e.Driver.FetchUnknownScripts(ctx), e.publishScripts(ctx), e.publishConfiguration(ctx))
+	return errors.Join(e.Driver.ImportScripts(ctx, e.Process.GetPID()), e.publishScripts(ctx), e.publishConfiguration(ctx))
 }

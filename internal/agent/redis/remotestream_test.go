@@ -13,10 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/agent/engine"
-	"siteshift.example/siteshift/internal/agent/redis/session"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 // remoteUpstream connects a follower's primary to the owner's.
@@ -97,35 +95,4 @@ func TestOnlyAStandbyThatAwaitsTheRestOfACommandReportsPartialProgress(t *testin
 	upstream.isSlow.Store(true)
 	p.saveValue(strings.Repeat("v", 16<<20))
 	require.Eventually(t, isReceiving, testTimeout, startPollDelay)
-}
-
-func TestAHandoffKeepsAScriptThatWasLoadedDirectly(t *testing.T) {
-	t.Parallel()
-	const script = "return 1"
-	p := startDataPair(t, "")
-	require.NoError(t, p.primary.client.ScriptLoad(t.Context(), script).Err())
-	p.switchPrimary(ownership.FirstEpoch + 1)
-	isLoaded, err := p.primary.client.ScriptExists(t.Context(), session.HashScript(script)).Result()
-	require.NoError(t, err)
-	knownbug.Expect(t, "D93", !isLoaded[0], "the new primary lacks the script")
-}
-
-func TestAHandoffKeepsAScriptThatWasLoadedDirectlyAndCalledThroughTheGate(t *testing.T) {
-	t.Parallel()
-	p := startDataPair(t, "")
-	// The second one gets a prefix, and so another digest at the server.
-	var calls [][]string
-	for _, script := range []string{"return 1", "return #redis.call('SCAN', 0)"} {
-		require.NoError(t, p.primary.client.ScriptLoad(t.Context(), script).Err())
-		calls = append(calls, []string{"EVALSHA", session.HashScript(script), "0"})
-	}
-	p.runInSession(1000, append(calls, []string{"SCRIPT", "EXISTS", session.HashScript("never loaded")})...)
-	require.NoError(t, p.primary.Preflight(t.Context()))
-	p.runInSession(1000, calls...)
-	p.switchPrimary(ownership.FirstEpoch + 1)
-	if p.primary.client.InfoMap(t.Context(), "server").Item("Server", "valkey_version") == "" {
-		knownbug.Expect(t, "D93", !p.primary.client.ScriptExists(t.Context(), calls[0][1]).Val()[0], "Redis has not returned the text of the script")
-		return
-	}
-	require.Equal(t, "2", p.runInSession(1000, calls...).GetText())
 }

@@ -11,7 +11,7 @@ import (
 	"siteshift.example/siteshift/internal/agent/engine"
 )
 
-// SuspendPrimary implements engine.Adopter. The server cannot list its scripts, which a later handoff needs.
+// SuspendPrimary implements engine.Adopter. The server's memory, from which the next agent would read its scripts, may be unreadable.
 func (e *Engine) SuspendPrimary(ctx context.Context) error {
 	return errors.Join(e.publishScripts(ctx), e.publishSessionCount(ctx))
 }

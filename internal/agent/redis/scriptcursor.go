@@ -10,6 +10,7 @@ import (
 
 	"siteshift.example/siteshift/internal/agent/redis/session"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/platform/clock"
 )
 
 // tagScriptCursors makes the scripts and functions of a primary tag their cursors with epoch.
@@ -36,4 +37,18 @@ func (e *Engine) rewriteLibraries(ctx context.Context, prefix session.CursorPref
 		}
 	}
 	return err
+}
+
+// importScripts gives the scripts of direct clients their prefix.
+func (e *Engine) importScripts(ctx context.Context) {
+	if err := e.Driver.ImportScripts(ctx, e.Process.GetPID()); err != nil && ctx.Err() == nil {
+		slog.Warn("cannot import the scripts that were loaded directly", "resource", e.Resource.Name, "error", err)
+	}
+}
+
+// watchScripts runs on a primary, until ctx ends.
+func (e *Engine) watchScripts(ctx context.Context) {
+	for clock.Sleep(ctx, clock.UntilTick(configurationPollInterval)) == nil {
+		e.importScripts(ctx)
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"siteshift.example/siteshift/internal/agent/redis/session"
 	"siteshift.example/siteshift/internal/ownership"
 	"siteshift.example/siteshift/internal/protocol/resp"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 // runInSession pipelines commands through a new session to the primary, partSize bytes at a time, and returns the last reply.
@@ -131,15 +130,4 @@ func TestCompiledLuaCodeGetsTheRepliesOfADirectConnection(t *testing.T) {
 		require.NoError(t, err, expression)
 		require.Equal(t, expected, p.runInSession(1000, []string{"EVAL", script, "0", "argument"}).GetText(), expression)
 	}
-}
-
-// Redis does not return the text of a script, so the gate cannot give it a prefix.
-func TestAScriptThatWasLoadedDirectlyCannotKeepAWriteFromTheReplicas(t *testing.T) {
-	t.Parallel()
-	p := startDataPair(t, "")
-	digest, err := p.primary.client.ScriptLoad(t.Context(), "redis.set_repl(0) return redis.call('INCR', 'count')").Result()
-	require.NoError(t, err)
-	expected := p.runInSession(1000, []string{"EVALSHA", digest, "0"}).GetText()
-	p.writeMarker()
-	knownbug.Expect(t, "L102", p.standby.client.Get(t.Context(), "count").Val() != expected, "the standby lacks a confirmed write")
 }

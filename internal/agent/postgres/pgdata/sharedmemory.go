@@ -2,16 +2,14 @@ package pgdata
 
 import (
 	"context"
-	"debug/elf"
-	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"unsafe"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"siteshift.example/siteshift/internal/agent/symbols"
 )
 
 // SharedMemory reads the memory of a server process, which need not wake up for that. The descriptor belongs
@@ -36,7 +34,7 @@ func OpenSharedMemory(ctx context.Context, admin *pgx.Conn) (*SharedMemory, erro
 		return nil, err
 	}
 	pid := int(admin.PgConn().PID())
-	pointerAddress, err := findProcessPointer(pid)
+	pointerAddress, err := symbols.FindAddress(pid, "ProcGlobal")
 	if err != nil {
 		return nil, err
 	}
@@ -54,29 +52,6 @@ func OpenSharedMemory(ctx context.Context, admin *pgx.Conn) (*SharedMemory, erro
 		return nil, err
 	}
 	return m, nil
-}
-
-// findProcessPointer returns the address, in process pid, of ProcGlobal, which the server exports to extensions.
-func findProcessPointer(pid int) (address uintptr, err error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0, err
-	}
-	executable, err := elf.Open(fmt.Sprintf("/proc/%d/exe", pid))
-	if err != nil {
-		return 0, err
-	}
-	defer executable.Close()
-	path, pathErr := process.Executable()
-	mappings, mappingErr := process.ProcMaps()
-	symbols, symbolErr := executable.DynamicSymbols()
-	mappingIndex := slices.IndexFunc(mappings, func(m *procfs.ProcMap) bool { return m.Pathname == path })
-	segmentIndex := slices.IndexFunc(executable.Progs, func(p *elf.Prog) bool { return p.Type == elf.PT_LOAD })
-	symbolIndex := slices.IndexFunc(symbols, func(s elf.Symbol) bool { return s.Name == "ProcGlobal" })
-	if min(mappingIndex, segmentIndex, symbolIndex) < 0 {
-		return 0, errors.Join(fmt.Errorf("process %d has no symbol ProcGlobal", pid), pathErr, mappingErr, symbolErr)
-	}
-	return mappings[mappingIndex].StartAddr + uintptr(symbols[symbolIndex].Value-executable.Progs[segmentIndex].Vaddr), nil
 }
 
 // readStableValue returns a value that two reads in a row agree on, since one read may be torn, or else the zero value.

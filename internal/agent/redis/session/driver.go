@@ -33,7 +33,8 @@ type Driver struct {
 	// Users maps each user to its ACL rules, as the replicas have them.
 	Users atomic.Pointer[map[string]string]
 
-	unblocks unblockQueue
+	unblocks     unblockQueue
+	scriptImport scriptImportState
 	// sessionsByClientID has each *Session whose ID is known.
 	sessionsByClientID sync.Map
 }
