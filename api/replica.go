@@ -68,6 +68,8 @@ type Reservations struct {
 	StateDigests [][]byte `json:"state_digests,omitempty"`
 	// Slots are the connections that all sessions will need.
 	Slots []SessionSlot `json:"slots,omitempty"`
+	// MessageMark is set if a session listens. It is the server's position among its notifications before their capture.
+	MessageMark string `json:"message_mark,omitempty"`
 }
 
 // SessionSlot is the connection of one session.

@@ -109,7 +109,9 @@ func (h *handoffRun) runTask(ctx context.Context, kind ownership.TaskKind) (posi
 		stop()
 	case ownership.TaskSample:
 		h.backlog.awaitPrediction()
-	case ownership.TaskWarm, ownership.TaskRecheckDrained, ownership.TaskRecheckSealed:
+	case ownership.TaskRecheckSealed:
+		err = h.gate.RecheckReservations(ctx)
+	case ownership.TaskWarm, ownership.TaskRecheckDrained:
 	case ownership.TaskAwaitTransactions, ownership.TaskAwaitGap:
 		return position, runWhile(ctx, h.checkLoad, func(ctx context.Context) error { return h.awaitTransactions(ctx, kind) })
 	default:

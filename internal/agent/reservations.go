@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/transport/rpc"
 )
@@ -86,7 +87,7 @@ func (r *replica) resumeReservations(ctx context.Context) {
 	var stored storedReservations
 	err = errors.Join(err, os.Remove(r.getReservationsPath()), json.Unmarshal(content, &stored))
 	if err == nil && stored.FormatVersion == reservationsFormatVersion && stored.Epoch == r.supervisor.resumedGoal.Epoch {
-		revocation := api.Reservations{Resource: r.resource, Epoch: stored.Epoch, Sequence: stored.Sequence + 1}
+		revocation := api.Reservations{Resource: r.resource, Epoch: stored.Epoch, Sequence: stored.Sequence + gate.RevocationSequenceGap}
 		r.gate.SetRevocation(func() { _ = r.reserveLocally(ctx, revocation) }) // The standbys' reservations expire otherwise.
 		// The server processes of the previous run may not have exited yet.
 		retryContext, cancel := context.WithTimeout(ctx, localReservationTimeout)

@@ -173,18 +173,16 @@ func (r *replica) runSwitchover(ctx context.Context, order switchoverOrder) (suc
 	r.updateNode(func(node *ownership.Node, now time.Duration) {
 		if err = node.StartSwitchover(now, order.terminatesSessions); err == nil {
 			node.PreferSuccessor(order.successor)
-			if runTransferTask != nil {
-				node.RequireSealCheck()
-			}
 		}
 	})
 	if err != nil {
 		return "", err
 	}
-	if err := r.checkDrainedPrimary(ctx, runTransferTask); err != nil {
-		return "", err
+	needsSealCheck, err := r.checkDrainedPrimary(ctx, runTransferTask)
+	if err == nil && needsSealCheck {
+		err = r.checkSealedPrimary(ctx, runTransferTask)
 	}
-	if err := r.checkSealedPrimary(ctx, runTransferTask); err != nil {
+	if err != nil {
 		return "", err
 	}
 	if err := r.awaitEndOfPhase(ctx, ownership.SwitchoverMoving); err != nil {
@@ -252,26 +250,34 @@ func (r *replica) prepareSuccessors(ctx context.Context, runTransferTask engine.
 }
 
 // checkDrainedPrimary finds what a transaction has created since the first check.
-func (r *replica) checkDrainedPrimary(ctx context.Context, runTransferTask engine.TaskRunner) error {
-	err := r.awaitEndOfPhase(ctx, ownership.SwitchoverDraining)
+func (r *replica) checkDrainedPrimary(ctx context.Context, runTransferTask engine.TaskRunner) (needsSealCheck bool, err error) {
+	err = r.awaitEndOfPhase(ctx, ownership.SwitchoverDraining)
 	if err == nil && runTransferTask != nil {
 		// The task takes locks, which must not outlast a switchover that has timed out.
 		err = r.runDuringPhase(ctx, ownership.SwitchoverChecking, runTransferTask, ownership.TaskRecheckDrained)
 	} else if err == nil {
 		err = r.supervisor.maintenance.CheckSuccessors(ctx, nil)
 	}
-	r.updateNode(func(node *ownership.Node, _ time.Duration) { node.ObserveSwitchoverCheck(err == nil) })
-	return err
+	needsSealCheck = runTransferTask != nil || r.gate.NeedsReservationRecheck()
+	r.updateNode(func(node *ownership.Node, _ time.Duration) {
+		if needsSealCheck && node.IsSwitchingOver() {
+			node.RequireSealCheck()
+		}
+		node.ObserveSwitchoverCheck(err == nil)
+	})
+	return needsSealCheck, err
 }
 
-// checkSealedPrimary completes the transfer before any election can begin.
+// checkSealedPrimary completes the reservations and the transfer before any election can begin.
 func (r *replica) checkSealedPrimary(ctx context.Context, runTransferTask engine.TaskRunner) error {
-	if runTransferTask == nil {
-		return nil
-	}
 	err := r.awaitEndOfPhase(ctx, ownership.SwitchoverSealing)
 	if err == nil {
-		err = r.runDuringPhase(ctx, ownership.SwitchoverSealed, runTransferTask, ownership.TaskRecheckSealed)
+		err = r.runDuringPhase(ctx, ownership.SwitchoverSealed, func(ctx context.Context, kind ownership.TaskKind) error {
+			if err := r.gate.RecheckReservations(ctx); err != nil || runTransferTask == nil {
+				return err
+			}
+			return runTransferTask(ctx, kind)
+		}, ownership.TaskRecheckSealed)
 	}
 	r.updateNode(func(node *ownership.Node, _ time.Duration) { node.ObserveSealCheck(err == nil) })
 	return err

@@ -25,10 +25,16 @@ import (
 // paused. So a drained gate sends that state straight to the next gate, which reserves a connection with it.
 // A session that does not find its reservation is closed, and never locks or subscribes again unnoticed.
 
+// RevocationSequenceGap orders a revocation after the reservations of RecheckReservations.
+const RevocationSequenceGap = 2
+
 // reservationState is a gate's part in reservations.
 type reservationState struct {
 	// revoke is set on a gate that has sent some.
 	revoke atomic.Pointer[func()]
+	// sent is set while the last ones sent include a listener, and receivedWatch from the receipt of such ones until their activation.
+	sent          atomic.Pointer[sentReservations]
+	receivedWatch atomic.Pointer[messageWatch]
 	// epoch and sequence are those of the last ones received. mutex serializes their changes.
 	mutex    sync.Mutex
 	epoch    domain.Epoch
@@ -45,17 +51,9 @@ type reservationState struct {
 // connections, which would otherwise check each session's password again.
 func (g *Gate) SendReservations(ctx context.Context, addsDigests bool, send func(context.Context, api.Reservations) error) error {
 	sessions, epoch := g.listReservingSessions(), g.status.Load().epoch
-	states := make([][]byte, len(sessions))
-	runOnEach(ctx, sessions, func(index int, _ *status) (err error) {
-		states[index], err = sessions[index].captureFinalState()
-		return err
-	})
-	reserved := g.captureUnclaimed()
-	for _, state := range states {
-		if state != nil {
-			reserved = append(reserved, api.ReservedSession{State: state, ClaimDigest: computeDigest(state)})
-		}
-	}
+	g.reservations.sent.Store(nil)
+	sent := &sentReservations{send: send, listenerStates: map[string]bool{}}
+	reserved := g.captureReservations(ctx, sessions, sent)
 	var digests [][]byte
 	if addsDigests {
 		digests = g.listStateDigests(ctx)
@@ -66,6 +64,11 @@ func (g *Gate) SendReservations(ctx context.Context, addsDigests bool, send func
 	}
 	sequence := time.Now().UnixNano()
 	reservations := api.Reservations{Resource: g.config.Resource, Epoch: epoch, Sequence: sequence, Sessions: reserved, StateDigests: digests, Slots: slots}
+	if sent.watch != nil && len(sent.listenerStates) > 0 {
+		reservations.MessageMark = sent.watch.mark
+		sent.Reservations = reservations
+		g.reservations.sent.Store(sent)
+	}
 	sendDetached := func(reservations api.Reservations) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), serverTimeout)
 		defer cancel()
@@ -76,7 +79,7 @@ func (g *Gate) SendReservations(ctx context.Context, addsDigests bool, send func
 		return nil
 	}
 	g.SetRevocation(func() {
-		sendDetached(api.Reservations{Resource: g.config.Resource, Epoch: epoch, Sequence: sequence + 1})
+		sendDetached(api.Reservations{Resource: g.config.Resource, Epoch: epoch, Sequence: sequence + RevocationSequenceGap})
 	})
 	err := send(ctx, reservations)
 	if err == nil || ctx.Err() != nil {
@@ -157,18 +160,44 @@ func (s *session) captureFinalState() ([]byte, error) {
 	return s.encodedState, err
 }
 
-// captureUnclaimed passes on the reservations whose sessions have not arrived.
-func (g *Gate) captureUnclaimed() (reserved []api.ReservedSession) {
+// captureReservations also passes on the reservations whose sessions have not arrived. It records the listeners in sent.
+func (g *Gate) captureReservations(ctx context.Context, sessions []*session, sent *sentReservations) (reserved []api.ReservedSession) {
 	var mutex sync.Mutex
+	startWatch := sync.OnceFunc(func() { sent.watch = g.watchMessages(ctx, "") })
+	addReservation := func(s *session, reservation api.ReservedSession) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if reserved = append(reserved, reservation); s.isListener() {
+			sent.listenerStates[string(reservation.State)] = true
+		}
+	}
+	isListener := make([]bool, len(sessions))
+	runOnEach(ctx, sessions, func(index int, _ *status) error {
+		s := sessions[index]
+		if isListener[index] = s.isListener(); isListener[index] {
+			startWatch()
+		}
+		state, err := s.captureFinalState()
+		if state != nil {
+			addReservation(s, api.ReservedSession{State: state, ClaimDigest: computeDigest(state)})
+		}
+		return err
+	})
+	for index, s := range sessions {
+		if isListener[index] {
+			sent.listeners = append(sent.listeners, s)
+		}
+	}
 	g.updateReserved(func(entry *preparedServer, placeholder *session) (err error) {
+		if placeholder.isListener() {
+			startWatch()
+		}
 		if err := placeholder.protocol.Preparer.PingServer(placeholder.server); err != nil {
 			return err
 		}
 		placeholder.encodedState, err = placeholder.protocol.Capture(placeholder.server)
 		if err == nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			reserved = append(reserved, api.ReservedSession{State: placeholder.encodedState, ClaimDigest: entry.claimDigest, AwaitsSuccessor: entry.awaitsSuccessor.Load()})
+			addReservation(placeholder, api.ReservedSession{State: placeholder.encodedState, ClaimDigest: entry.claimDigest, AwaitsSuccessor: entry.awaitsSuccessor.Load()})
 		}
 		return err
 	})
@@ -211,6 +240,10 @@ func (g *Gate) ReserveServers(reservations api.Reservations) error {
 	g.releaseReservations()
 	r.digests.Store(&reservations.StateDigests)
 	g.prepared.expectSessions(reservations.Slots)
+	r.receivedWatch.Store(nil)
+	if reservations.MessageMark != "" {
+		r.receivedWatch.Store(g.watchMessages(context.Background(), reservations.MessageMark))
+	}
 	var tasks errgroup.Group
 	for _, reserved := range reservations.Sessions {
 		tasks.Go(func() error { return g.prepareServer(reserved, driver.StageReserved) })
@@ -240,6 +273,7 @@ func (g *Gate) activateReservations(sessions []*session) {
 	g.updateReserved(func(_ *preparedServer, placeholder *session) error {
 		return placeholder.protocol.Preparer.ApplyState(placeholder.server, driver.StageActive)
 	})
+	g.closeListenersAfterMessage()
 	ctx, cancel := context.WithTimeout(context.Background(), serverTimeout)
 	defer cancel()
 	runOnEach(ctx, sessions, func(index int, current *status) error {
