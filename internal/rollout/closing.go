@@ -364,7 +364,7 @@ func (c *change) hasFinalizedRecord() bool {
 	return false
 }
 
-// addUnplannedMembers gives the services and resources that the plan lacks a batch of their own.
+// addUnplannedMembers gives the services, resources and jobs that the plan lacks a batch of their own.
 func (c *change) addUnplannedMembers(name string) {
 	plan, added := domain.Plan{FormatVersion: domain.PlanFormatVersion}, domain.Batch{Name: name}
 	if c.state.Plan != nil {
@@ -377,6 +377,19 @@ func (c *change) addUnplannedMembers(name string) {
 	for _, service := range c.Inventory.Services {
 		if !service.RunsAtBothSites {
 			added.Members = append(added.Members, service.Name)
+		}
+	}
+	plan.Batches = slices.Clone(plan.Batches)
+	for _, job := range c.Inventory.Jobs {
+		member := job.GetMember()
+		// A graph node must be in the batch of its resource.
+		resource, _ := c.Inventory.FindResource(member)
+		members := &added.Members
+		if index := slices.IndexFunc(plan.Batches, func(batch domain.Batch) bool { return batch.Name == c.findBatchOf(resource.Name) }); index >= 0 {
+			members = &plan.Batches[index].Members
+		}
+		if c.findBatchOf(member) == "" && !slices.Contains(*members, member) {
+			*members = append(slices.Clip(*members), member)
 		}
 	}
 	if added.Members = slices.DeleteFunc(added.Members, func(name string) bool { return c.findBatchOf(name) != "" }); len(added.Members) > 0 {

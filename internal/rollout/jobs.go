@@ -166,6 +166,17 @@ func (c *change) takeJobsByForce(operation *Operation) {
 	}
 }
 
+// listPinnedJobs returns the jobs of a batch that Batch.JobSite keeps from following its weight.
+func (c *change) listPinnedJobs(batchName string) (names []string) {
+	batch := c.state.Batches[batchName]
+	for _, definition := range c.Inventory.Jobs {
+		if c.getJobSite(batch) != c.getJobSite(Batch{Weight: batch.Weight}) && c.findBatchOf(definition.GetMember()) == batchName {
+			names = append(names, definition.Name)
+		}
+	}
+	return names
+}
+
 // describeMovingJobs names the jobs of a batch that are not active at their destination.
 func (c *change) describeMovingJobs(batchName string) (descriptions []string) {
 	for _, definition := range c.Inventory.Jobs {

@@ -117,7 +117,7 @@ func (c *change) describeBatch(name string, weight domain.Weight, isRejoining ma
 		status.Blocker, status.NextAction = c.describeWeightEvidence(name, status.Resources), "state it with `siteshift control confirm`"
 		return status
 	}
-	away := c.listStoresAwayFrom(expectedOwner, name)
+	away, pinnedJobs := c.listStoresAwayFrom(expectedOwner, name), c.listPinnedJobs(name)
 	for _, operation := range c.state.listRunning() {
 		if operation.Command.Batch == name && !operation.Command.DryRun {
 			c.describeRunningBatch(operation, &status)
@@ -137,6 +137,9 @@ func (c *change) describeBatch(name string, weight domain.Weight, isRejoining ma
 		if status.Blocker == "" {
 			status.Blocker = fmt.Sprintf("site %s does not own %s", expectedOwner, joinNames(away))
 		}
+	case len(pinnedJobs) > 0:
+		status.Blocker = cmp.Or(status.Blocker, fmt.Sprintf("a takeover of the services has left jobs at site %s: %s", batch.JobSite, joinNames(pinnedJobs)))
+		status.NextAction = "run " + describeCommand(buildSettlingCommand(name, weight))
 	case c.state.GetLostSite() != "":
 		// No batch moves until that site has rejoined, which the problem of the takeover says.
 	case !c.isLinkUp() && (weight == 0 || weight == fullWeight || status.RollbackHazard != ""):

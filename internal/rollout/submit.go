@@ -232,7 +232,7 @@ func (c *change) submitAdvance(command api.Command) {
 	batch := c.state.Batches[command.Batch]
 	command.Weight = new(c.resolveAdvanceWeight(command))
 	operation := c.createOperation(command)
-	isUnfinished := batch.NeedsAnalysis || batch.Blocker != "" && batch.Weight == fullWeight && !c.state.IsFinalized
+	isUnfinished := batch.NeedsAnalysis || (batch.Blocker != "" || len(c.listPinnedJobs(command.Batch)) > 0) && batch.Weight == fullWeight && !c.state.IsFinalized
 	switch {
 	case c.rejectAfterAbort(operation), c.declineOnConflict(operation):
 	case *command.Weight < batch.Weight:

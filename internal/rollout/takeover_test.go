@@ -334,6 +334,37 @@ func TestATakeoverOfStatelessServicesMovesNoJobOnceTheLinkReturns(t *testing.T) 
 	c.runUntil("the job runs at ridge", func() bool { return c.effects.lastRun.ActiveSite == ridge })
 }
 
+func TestATakeoverStartsAJobThatIsInNoBatch(t *testing.T) {
+	for _, member := range []string{"", "orders/archive"} {
+		c := startCluster(t, 1).addHooksAndJob().loseSite()
+		orders := &c.inv.Resources[slices.IndexFunc(c.inv.Resources, func(resource inventory.Resource) bool { return resource.Name == "orders" })]
+		c.inv.Jobs[0].Follows, orders.GraphNodes = member, append(orders.GraphNodes, "orders/archive")
+		c.sites[north].restoreID = "down"
+		c.requireTakeover(api.CommandDone, api.Command{Site: north})
+		c.runUntil("the job runs at ridge", func() bool { return c.effects.lastRun.ActiveSite == ridge })
+		_, err := c.sites[ridge].machine.checkPlan(*c.sites[ridge].state.Migration.Plan)
+		require.NoError(t, err)
+	}
+}
+
+func TestAJobOfABatchWithoutResourcesFollowsTheCommandAfterATakeoverOfTheServices(t *testing.T) {
+	c := startCluster(t, 1).addHooksAndJob().loseSite()
+	c.inv.Services, c.inv.Jobs[0].Follows = append(c.inv.Services, inventory.Service{Name: "unplanned"}), "unplanned"
+	takeOver := func(lostSite domain.Site, command api.Command) {
+		c.requireTakeover(api.CommandDone, api.Command{Site: lostSite, IsStatelessOnly: true})
+		c.isCut = false
+		c.runFor(time.Minute)
+		survivor := c.inv.GetOtherSite(lostSite)
+		require.Contains(t, c.getBatchStatus(survivor, 2).Blocker, "has left jobs at site "+string(lostSite))
+		c.requireOutcome(api.CommandDone, command)
+		c.runUntil("the job has moved", func() bool { return c.effects.lastRun.ActiveSite == survivor })
+		require.Empty(t, c.getBatchStatus(survivor, 2).Blocker)
+	}
+	takeOver(north, buildAdvance("takeover", 100))
+	c.loseSite()
+	takeOver(ridge, buildRollback("takeover", 0))
+}
+
 func TestATakeoverEmptiesTheSurvivorsCachesOnceIfAWriteMayBeLost(t *testing.T) {
 	for _, isLossless := range []bool{false, true} {
 		c := startCluster(t, 1)
