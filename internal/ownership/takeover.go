@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// takeoverTimelineGap skips the timelines of the lost site's last failovers, which a shared WAL archive may hold.
-	// Safety does not depend on it.
-	takeoverTimelineGap = 8
+	// TakeoverTimelineGap skips the timelines of the lost site's last failovers, which a shared WAL archive may hold.
+	// It also shows, in the history of a timeline, the forks of takeovers whose marks have been replaced.
+	TakeoverTimelineGap = 8
 	// takeoverPromiseTimeout is how long the election of a takeover waits for the third replica.
 	takeoverPromiseTimeout = 2 * LeaseDuration
 )
@@ -122,7 +122,7 @@ func (r *Record) takeOver(t Transition) error {
 	if isEven := era%2 == 0; isEven != t.IsSourceSite {
 		era++
 	}
-	timeline := max(r.getNextEpoch().GetTimeline(), t.Epoch.GetTimeline()) + takeoverTimelineGap
+	timeline := max(r.getNextEpoch().GetTimeline(), t.Epoch.GetTimeline()) + TakeoverTimelineGap
 	r.removePrimary((domain.Epoch(era) * domain.EraSize).WithTimeline(timeline))
 	r.Reservation, r.Release, r.Takeovers.Won = EpochReservation{}, Release{}, TakeoverMark{Epoch: r.Epoch}
 	return nil

@@ -73,12 +73,17 @@ func (e *Engine) CheckStreamStart(ctx context.Context, slot string, start domain
 	return nil
 }
 
-// findCrossedFork returns the earliest fork of takeovers that is at or after confirmed and before start, or 0.
+// findCrossedFork returns the earliest fork of a takeover that is at or after confirmed and before start, or 0. Each site keeps only
+// the mark of its last takeover, so a fork before the last one also counts if it has skipped as many timelines as a takeover does.
 func findCrossedFork(ancestors pgdata.History, takeovers ownership.Takeovers, confirmed, start domain.LSN) domain.LSN {
-	for _, epoch := range []domain.Epoch{min(takeovers.Won.Epoch, takeovers.Lost.Epoch), max(takeovers.Won.Epoch, takeovers.Lost.Epoch)} {
-		fork := slices.DeleteFunc(slices.Clone(ancestors), func(end domain.Position) bool { return epoch.IsReachedBy(end.Timeline) }).GetStart()
-		if fork != 0 && confirmed <= fork && fork < start {
-			return fork
+	countAncestorsBefore := func(mark ownership.TakeoverMark) int {
+		return len(slices.DeleteFunc(slices.Clone(ancestors), func(end domain.Position) bool { return mark.Epoch.IsReachedBy(end.Timeline) }))
+	}
+	markedIndexes := []int{countAncestorsBefore(takeovers.Won) - 1, countAncestorsBefore(takeovers.Lost) - 1}
+	for index, end := range ancestors[:slices.Max(markedIndexes)+1] {
+		isTakeover := slices.Contains(markedIndexes, index) || ancestors[index+1].Timeline-end.Timeline > ownership.TakeoverTimelineGap
+		if isTakeover && confirmed <= end.LSN && end.LSN < start {
+			return end.LSN
 		}
 	}
 	return 0

@@ -39,7 +39,22 @@ func TestAConsumerIsCheckedAgainstTheTakeoversOfBothSites(t *testing.T) {
 	} {
 		require.Equal(t, test.expectedFork, findCrossedFork(ancestors, ownership.Takeovers{Won: second, Lost: first}, test.confirmed, test.start), test)
 	}
-	require.Zero(t, findCrossedFork(ancestors, ownership.Takeovers{Won: second}, firstFork, failoverFork), "epoch 0 has no fork")
+	require.Zero(t, findCrossedFork(ancestors[1:], ownership.Takeovers{Won: second}, firstFork, secondFork), "epoch 0 has no fork")
+}
+
+func TestAConsumerIsCheckedAgainstAnEarlierTakeoverOfTheSameSite(t *testing.T) {
+	const failoverFork, firstFork, handoffFork, secondFork = 0x1000, 0x2000, 0x3000, 0x4000
+	const firstTimeline = 3 + ownership.TakeoverTimelineGap
+	ancestors := pgdata.History{
+		{Timeline: 1, LSN: failoverFork}, {Timeline: 2, LSN: firstFork}, {Timeline: firstTimeline, LSN: handoffFork}, {Timeline: firstTimeline + 1, LSN: secondFork},
+	}
+	takeovers := ownership.Takeovers{Won: ownership.TakeoverMark{Epoch: 3*domain.EraSize + firstTimeline + 2 + ownership.TakeoverTimelineGap}}
+	for _, test := range []struct{ confirmed, start, expectedFork domain.LSN }{
+		{failoverFork, firstFork, 0}, {failoverFork, firstFork + 8, firstFork}, {firstFork, secondFork + 8, firstFork},
+		{firstFork + 8, secondFork, 0}, {firstFork + 8, secondFork + 8, secondFork},
+	} {
+		require.Equal(t, test.expectedFork, findCrossedFork(ancestors, takeovers, test.confirmed, test.start), test)
+	}
 }
 
 func TestAStreamOfAMissingSlotIsLeftToTheServerAfterATakeover(t *testing.T) {
