@@ -15,6 +15,22 @@ type PageRequest struct {
 	Ranges   []PageRange `json:"ranges"`
 	// Transactions asks for PageDigests.Commits instead.
 	Transactions *TransactionRange `json:"transactions,omitempty"`
+	// Sectors asks for PageDigests.Sectors instead.
+	Sectors *SectorRange `json:"sectors,omitempty"`
+}
+
+// SectorRange is the first Count sectors of a segment of pg_multixact.
+type SectorRange struct {
+	Directory     string `json:"directory"`
+	SegmentNumber uint32 `json:"segment_number"`
+	Count         uint32 `json:"count"`
+}
+
+// SectorCount describes a SectorRange as one replica's file has it.
+type SectorCount struct {
+	Timeline     domain.Timeline `json:"timeline"`
+	WrittenCount uint32          `json:"written_count"`
+	IsRemoved    bool            `json:"is_removed,omitempty"`
 }
 
 // TransactionRange is a range of 32-bit transaction ids.
@@ -38,6 +54,7 @@ type PageDigests struct {
 	RedoLSN  domain.LSN      `json:"redo_lsn"`
 	// Digests has one entry of fixed size for each page, in the order of the request.
 	Digests []byte `json:"digests"`
-	// Commits is nil in the reply of 8fd8432b.
+	// Commits and Sectors are nil in the reply of 8fd8432b.
 	Commits *CommitCount `json:"commits,omitempty"`
+	Sectors *SectorCount `json:"sectors,omitempty"`
 }

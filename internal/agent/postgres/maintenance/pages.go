@@ -100,6 +100,10 @@ func (s Service) readPageDigests(ctx context.Context, request *api.PageRequest) 
 		commits, err := m.Server.Pages.CountCommits(ctx, *request.Transactions)
 		return &api.PageDigests{Commits: commits}, err
 	}
+	if request.Sectors != nil {
+		sectors, err := m.Server.Pages.CountSectors(ctx, *request.Sectors)
+		return &api.PageDigests{Sectors: sectors}, err
+	}
 	return m.Server.Pages.ReadDigests(ctx, request.Ranges)
 }
 
@@ -169,6 +173,14 @@ func (r pageReplica) ReadPeerCommitCount(ctx context.Context, peer string, trans
 		return nil, cmp.Or(err, fmt.Errorf("the release of agent %s does not count commits", peer))
 	}
 	return reply.Commits, nil
+}
+
+func (r pageReplica) ReadPeerSectorCount(ctx context.Context, peer string, sectors api.SectorRange) (*api.SectorCount, error) {
+	reply, err := r.callPeer(ctx, peer, &api.PageRequest{Resource: r.Resource, Sectors: &sectors})
+	if err != nil || reply.Sectors == nil {
+		return nil, cmp.Or(err, fmt.Errorf("the release of agent %s does not count sectors", peer))
+	}
+	return reply.Sectors, nil
 }
 
 func (r pageReplica) callPeer(ctx context.Context, peer string, request *api.PageRequest) (*api.PageDigests, error) {

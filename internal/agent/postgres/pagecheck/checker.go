@@ -40,6 +40,7 @@ type Replica interface {
 	ListPeers() []string
 	ReadPeerDigests(ctx context.Context, peer string, ranges []api.PageRange) (*api.PageDigests, error)
 	ReadPeerCommitCount(ctx context.Context, peer string, transactions api.TransactionRange) (*api.CommitCount, error)
+	ReadPeerSectorCount(ctx context.Context, peer string, sectors api.SectorRange) (*api.SectorCount, error)
 }
 
 // Checker is safe for concurrent use.

@@ -110,6 +110,10 @@ func (r *testReplica) ReadPeerCommitCount(ctx context.Context, peer string, tran
 	return r.site[peer[0]-'0'].newChecker().CountCommits(ctx, transactions)
 }
 
+func (r *testReplica) ReadPeerSectorCount(ctx context.Context, peer string, sectors api.SectorRange) (*api.SectorCount, error) {
+	return r.site[peer[0]-'0'].newChecker().CountSectors(ctx, sectors)
+}
+
 func runInBothModes(t *testing.T, run func(t *testing.T, site []*testReplica)) {
 	for _, hasChecksums := range []bool{false, true} {
 		t.Run("data_checksums="+strconv.FormatBool(hasChecksums), func(t *testing.T) {

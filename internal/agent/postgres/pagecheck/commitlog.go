@@ -12,7 +12,6 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
-	"siteshift.example/siteshift/internal/platform/clock"
 )
 
 // pg_xact has no checksums, and a commit that it lacks makes its rows disappear. Every transaction before the oldest one that was
@@ -97,13 +96,7 @@ func (c *Checker) checkCommitLog(ctx context.Context, awaitTurn func(byteCount i
 			return err
 		}
 		transactions := api.TransactionRange{FirstID: id, Count: statusesPerSegment}
-		isDamaged, err := c.lacksCommits(ctx, transactions)
-		if isDamaged {
-			// A rewind or a copy may have begun during the read, and CountCommits fails by now.
-			if err = clock.Sleep(ctx, checkpointDelay); err == nil {
-				isDamaged, err = c.lacksCommits(ctx, transactions)
-			}
-		}
+		isDamaged, err := confirmFinding(ctx, func() (bool, error) { return c.lacksCommits(ctx, transactions) })
 		if err != nil {
 			return err
 		}

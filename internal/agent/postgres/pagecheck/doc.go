@@ -15,4 +15,5 @@
 // other indexes than B-trees is not checked.
 //
 // A pass begins with pg_xact. A segment of that is damaged if it has fewer commits than both peers', which have the same number.
+// One of pg_multixact is damaged if it has more sectors of zeros than each peer's.
 package pagecheck

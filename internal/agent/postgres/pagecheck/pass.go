@@ -19,7 +19,7 @@ const (
 	extraPageCount = 4
 )
 
-// RunPass checks pg_xact and every logged relation once, or resumes the pass that was interrupted. It calls awaitTurn before it reads byteCount bytes.
+// RunPass checks pg_xact, pg_multixact and every logged relation once, or resumes the pass that was interrupted. It calls awaitTurn before it reads byteCount bytes.
 func (c *Checker) RunPass(ctx context.Context, awaitTurn func(byteCount int) error) error {
 	paths, err := pgdata.ListRelationFiles(c.DataDirectory)
 	if err != nil {
@@ -30,6 +30,9 @@ func (c *Checker) RunPass(ctx context.Context, awaitTurn func(byteCount int) err
 	cursor, _ := files.ReadIfPresent(cursorPath)
 	if cursor == "" {
 		if err := c.checkCommitLog(ctx, awaitTurn); err != nil {
+			return err
+		}
+		if err := c.checkMultixacts(ctx, awaitTurn); err != nil {
 			return err
 		}
 	}

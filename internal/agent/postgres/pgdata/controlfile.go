@@ -53,7 +53,9 @@ type controlFields struct {
 	Timeline          uint32
 	_                 uint32
 	HasFullPageWrites bool
-	_                 [27]byte
+	_                 [19]byte
+	// NextMultixactID and NextMemberOffset follow the entries of pg_multixact at the last checkpoint.
+	NextMultixactID, NextMemberOffset uint32
 	// OldestTransactionID is the first whose status the last checkpoint needs.
 	OldestTransactionID uint32
 	_                   [32]byte
