@@ -170,8 +170,9 @@ func (c *Checker) readCatalogs(ctx context.Context, usage *preflight.Usage, data
 		array(SELECT library || '.so' FROM regexp_split_to_table(
 			concat_ws(',', current_setting('shared_preload_libraries'), current_setting('session_preload_libraries')), '[,\s"]+|\$libdir/') AS library
 			UNION SELECT plugin || '.so' FROM pg_replication_slots WHERE plugin IS NOT NULL AND NOT temporary),
-		(SELECT json_agg(json_build_object('name', slot_name, 'is_logical', slot_type = 'logical', 'is_active', active) ORDER BY slot_name)
-			FROM pg_replication_slots WHERE NOT temporary AND slot_name NOT LIKE 'siteshift\_%')`
+		(SELECT json_agg(json_build_object('name', slot_name, 'is_active', active,
+			'is_logical', slot_type = 'logical' AND (confirmed_flush_lsn IS NULL OR ` + slots.ValidityCondition + `)) ORDER BY slot_name)
+			FROM pg_replication_slots AS slot WHERE NOT temporary AND slot_name NOT LIKE 'siteshift\_%')`
 	const databaseQuery = `WITH used AS (SELECT * FROM pg_collation WHERE oid IN (SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_collation'::regclass))
 		SELECT array(SELECT collcollate FROM used WHERE collprovider = 'c'),
 			EXISTS (SELECT FROM used WHERE collprovider = 'i'),

@@ -10,7 +10,7 @@ import (
 	"siteshift.example/siteshift/internal/platform/durable"
 )
 
-// Many consumers create their slot if it does not exist, and would so skip the changes of one that a promotion has lost. A placeholder is
+// Many consumers create their slot if it does not exist, and would so skip the changes of one that a promotion has lost or the server has invalidated. A placeholder is
 // a physical slot of that name, which can be neither decoded nor created again. It has the slot's marker, so its origin stays until it is dropped.
 
 // CreatePlaceholders must run between a promotion and the first client.

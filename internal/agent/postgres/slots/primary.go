@@ -47,13 +47,13 @@ func (s *Server) IsDecodingEnabled(ctx context.Context) (isEnabled bool, err err
 
 // RunRound advances every copy, and gives each standby that can restart those that it lacks.
 func (r *Replicator) RunRound(ctx context.Context) error {
-	originals, err := r.Server.listSlots(ctx)
-	originals = slices.DeleteFunc(originals, func(slot localSlot) bool { return !slot.IsValid })
-	if err != nil || len(originals) == 0 && r.isIdle {
+	existing, err := r.Server.listSlots(ctx)
+	if err != nil || len(existing) == 0 && r.isIdle {
 		return err
 	}
+	originals := slices.DeleteFunc(slices.Clone(existing), func(slot localSlot) bool { return !slot.IsValid })
 	r.Server.recording.Lock()
-	recordErr := r.Server.recordSlotsLocked(ctx, originals, r.Standbys.SaveLog)
+	recordErr := r.Server.recordSlotsLocked(ctx, existing, r.Standbys.SaveLog)
 	r.Server.recording.Unlock()
 	order := api.SlotOrder{Position: r.Standbys.GetSavedPosition()}
 	order.CatalogXmin, err = r.computeHorizon(ctx, originals)
@@ -65,19 +65,19 @@ func (r *Replicator) RunRound(ctx context.Context) error {
 	if err := errors.Join(err, markerErr); err != nil {
 		return err
 	}
-	if order.LostNames, err = r.Server.listPlaceholders(ctx, incarnations, originals); err != nil {
-		return err
-	}
 	for _, slot := range originals {
 		if incarnation, isReplicated := incarnations[slot.Name]; isReplicated {
 			slot.Incarnation = incarnation
 			order.Slots = append(order.Slots, slot.LogicalSlot)
+			delete(incarnations, slot.Name)
 		}
 	}
+	// The others are placeholders, or the server has invalidated them.
+	order.LostNames = slices.Sorted(maps.Keys(incarnations))
 	r.reports = r.Standbys.BroadcastOrder(ctx, order)
 	r.Server.lastOrder.Store(&order)
 	catalogXmins, isComplete := r.listReportedXmins()
-	r.isIdle = order.CatalogXmin == 0 && isComplete && len(catalogXmins) == 0 && recordErr == nil
+	r.isIdle = order.CatalogXmin == 0 && isComplete && len(catalogXmins)+len(order.LostNames) == 0 && recordErr == nil
 	return errors.Join(recordErr, r.fetchMissingWAL(ctx, originals), r.sendMissingCopies(ctx, order), r.joinFailures())
 }
 

@@ -114,6 +114,27 @@ func TestAConsumerCannotCreateASlotThatAPromotionHasLost(t *testing.T) {
 	swapped.primary.runSQL(createSlotSQL)
 }
 
+func TestAConsumerCannotCreateAnInvalidatedSlotAfterAPromotion(t *testing.T) {
+	t.Parallel()
+	for name, hasCopy := range map[string]bool{"copied": true, "never recorded": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithSettings(t, []string{"wal_keep_size=0", "max_slot_wal_keep_size=16MB"}, nil)
+			if hasCopy {
+				c.installCopy()
+			}
+			require.Eventually(t, func() bool {
+				c.primary.runSQL("SELECT pg_logical_emit_message(true, '', '')::text", "SELECT pg_switch_wal()::text")
+				c.waitForReplay()
+				return slices.Equal(c.primary.runSQL("CHECKPOINT", "SELECT wal_status FROM pg_replication_slots WHERE slot_name = 'decoder'"), []string{"lost"})
+			}, testTimeout, pollInterval)
+			c.runRound()
+			c.promoteStandby()
+			_, err := c.standby.Pool.Exec(t.Context(), createSlotSQL)
+			require.ErrorContains(t, err, "already exists")
+		})
+	}
+}
+
 func TestAStandbyKeepsNeitherAPlaceholderNorACopyOfALostSlotAndStillMissesIt(t *testing.T) {
 	c := startCluster(t)
 	c.installCopy()

@@ -58,11 +58,14 @@ type localSlot struct {
 	IsValid     bool
 }
 
+// ValidityCondition holds for a row "slot" of pg_replication_slots that can be decoded.
+const ValidityCondition = `catalog_xmin IS NOT NULL AND restart_lsn IS NOT NULL AND wal_status <> 'lost' AND to_jsonb(slot) ->> 'conflicting' IS DISTINCT FROM 'true'`
+
 // listSlots returns the complete, persistent logical slots. The short-lived ones of a subscription's initial table copy are omitted.
 func (s *Server) listSlots(ctx context.Context) ([]localSlot, error) {
 	const query = `SELECT slot_name::text, database::text, plugin::text, two_phase, (confirmed_flush_lsn - '0/0')::int8,
 			coalesce(reference + (catalog_xmin::text::int8 - reference)::bit(32)::int4, 0),
-			catalog_xmin IS NOT NULL AND restart_lsn IS NOT NULL AND wal_status <> 'lost' AND to_jsonb(slot) ->> 'conflicting' IS DISTINCT FROM 'true'
+			` + ValidityCondition + `
 		FROM pg_replication_slots AS slot, CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS int8) AS reference
 		WHERE slot_type = 'logical' AND NOT temporary AND confirmed_flush_lsn IS NOT NULL AND slot_name !~ $1`
 	rows, _ := s.Pool.Query(ctx, query, tableCopyPattern)

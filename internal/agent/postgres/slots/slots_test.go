@@ -82,9 +82,13 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T, standbySettings ...string) *cluster {
+	return startClusterWithSettings(t, nil, standbySettings)
+}
+
+func startClusterWithSettings(t *testing.T, primarySettings, standbySettings []string) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, primary: &replica{Server: &Server{}, t: t}, standby: &replica{Server: &Server{}, t: t}}
-	postgres := testserver.StartPostgres(t, settings...)
+	postgres := testserver.StartPostgres(t, slices.Concat(settings, primarySettings)...)
 	c.primary.attachServer(postgres)
 	c.standby.attachServer(postgres.StartCopy(t, func(dataDirectory string) {
 		backup := exec.Command(filepath.Join(postgres.BinDirectory, "pg_basebackup"), "-d", postgres.SocketURL, "-D", dataDirectory, "-R", "-N", "-c", "fast")
