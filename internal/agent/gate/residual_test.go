@@ -52,6 +52,16 @@ func TestAListenerIsResidualTrafficUntilItsLastChannelHasEnded(t *testing.T) {
 	f.requireResidualUntil(func() { require.NoError(t, f.execute(client, "LISTEN mail; LISTEN news; UNLISTEN *")) })
 }
 
+func TestAListenerOfStoredCodeIsResidualTraffic(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	f.connectTo(f.server.SocketURL, "CREATE FUNCTION subscribe(channel text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('LISTEN %I', channel); END $$")
+	client := f.connect()
+	f.handOff() // The gates have read the stored code by its end.
+	require.NoError(t, f.execute(client, "SELECT subscribe('jobs')"))
+	f.requireResidualUntil(func() { require.NoError(t, f.execute(client, "DO $$ BEGIN UNLISTEN jobs; END $$")) })
+}
+
 func TestBlockedWorkerIsResidualTrafficUntilItsReply(t *testing.T) {
 	f := startRedisFixture(t)
 	worker, streamCount := f.dial(f.getAddress()), f.table.Inbound.GetEdgeCounter(api.CallerOpenStream, resourceName)

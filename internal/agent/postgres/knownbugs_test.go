@@ -36,6 +36,21 @@ func TestADirectClientOfAnAdoptedServerCancelsItsCommit(t *testing.T) {
 	knownbug.Expect(t, "L77", pending.Close() == nil, "a commit that no standby has is confirmed")
 }
 
+// Only the samples show the clients of a server with its own listeners.
+func TestOnboardingSeesADirectClientThatLeavesBetweenTwoSamples(t *testing.T) {
+	t.Parallel()
+	server := testserver.StartPostgres(t)
+	e := newTestEngine(t, server)
+	execute := instancetest.OpenSession(t, e.Instance)
+	client, err := pgx.Connect(t.Context(), server.URL)
+	require.NoError(t, err)
+	require.NoError(t, client.Close(t.Context()))
+	waitForRow(t, execute(), "SELECT WHERE NOT EXISTS (SELECT FROM pg_stat_activity WHERE client_addr IS NOT NULL)")
+	connections, err := e.ListConnections(t.Context())
+	require.NoError(t, err)
+	knownbug.Expect(t, "R38", len(connections) == 0, "the next sample lacks the client")
+}
+
 func TestARestoredBackupOfASubscriberReachesItsPublisher(t *testing.T) {
 	t.Parallel()
 	publisher, server := testserver.StartPostgres(t, "wal_level=logical"), testserver.StartPostgres(t)

@@ -73,3 +73,12 @@ func TestWorkThatADaemonTakesOverEndsWithTheJob(t *testing.T) {
 	require.NoError(t, errors.Join(runError, err, requests.Close(), daemon.Wait()))
 	knownbug.Expect(t, "W71", reply.String() == "running", "work that the command has handed to a daemon runs without a lease")
 }
+
+// A process has at most one tracer, and the kernel ignores the set-group-ID bit of a program that an unprivileged one traces.
+func TestADebuggerCanTraceAProcessOfAJob(t *testing.T) {
+	var output strings.Builder
+	command := exec.Command("grep", "TracerPid", "/proc/self/status")
+	command.Stdout = &output
+	require.NoError(t, newRunner(t, 0, command).RunOnce(t.Context()))
+	knownbug.Expect(t, "D95", strings.Fields(output.String())[1] != "0", "the process has a tracer already")
+}

@@ -133,6 +133,7 @@ func (s *Session) observeSummary(summary *sqlscan.Summary, source *statement) {
 		s.process.lateTables.AddAll(summary.CommitActions)
 	}
 	s.usage.AddStatement(summary)
+	s.hasNestedListen = s.hasNestedListen || s.catalog.MayListen(summary)
 	s.process.parseLog.observePrepare(summary)
 	s.observeSyntaxAssignment(source, summary.AssignsStringSyntax)
 	for _, name := range summary.SettingNames {

@@ -16,7 +16,7 @@ type listenerState struct {
 	needsCheck bool
 }
 
-// IsListening implements driver.Listener. Until the next capture it misses a LISTEN inside stored code.
+// IsListening implements driver.Listener.
 func (s *Session) IsListening() bool {
 	return s.listener.hasListened || len(s.state.Channels) > 0 && !s.listener.hasNoChannel
 }
@@ -57,5 +57,7 @@ func (s *Session) observeChannelCommand(kind byte, body []byte) {
 		s.listener.needsCheck = s.IsListening()
 	case string(body) == "DISCARD ALL\x00":
 		s.listener = listenerState{hasNoChannel: true}
+	case s.hasNestedListen:
+		s.listener.needsCheck = true
 	}
 }

@@ -128,6 +128,8 @@ type Session struct {
 	// requestErr, if set, rejects the next request.
 	requestErr error
 	listener   listenerState
+	// hasNestedListen is set once the session has reached stored code with LISTEN. Each of its commands then needs a check of the channels.
+	hasNestedListen bool
 	// confirmsCommit is the next result of TakeCommitConfirmation.
 	confirmsCommit bool
 	// hasChangedSubscription belongs to Driver.ObserveSubscriptions.

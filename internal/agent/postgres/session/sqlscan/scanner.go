@@ -244,7 +244,9 @@ func (s *Scanner) scanCommand(keyword []byte, code *cursor) {
 		s.scanSet(code.lexer)
 	case "drop", "grant", "revoke", "comment", "security", "import", "refresh", "reindex":
 		s.addDDL()
-	case "deallocate", "discard", "listen", "unlisten", "load":
+	case "listen", "unlisten":
+		s.summary.Change, s.summary.HasNestedListen = ChangeAny, s.summary.HasNestedListen || code.isBody || code.depth > 0
+	case "deallocate", "discard", "load":
 		s.summary.Change = ChangeAny
 	case "prepare":
 		s.isPreparing, s.summary.Change = true, ChangeAny

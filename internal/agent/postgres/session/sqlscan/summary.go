@@ -91,6 +91,8 @@ type Summary struct {
 	SettingNames []string
 	// AssignsStringSyntax is set if the code may assign standard_conforming_strings, also for one transaction.
 	AssignsStringSyntax bool
+	// HasNestedListen is set if a function or a DO block has LISTEN or UNLISTEN, which no command tag shows.
+	HasNestedListen bool
 	// Thresholds maps each assigned setting for which IsThreshold or IsBuiltinReal holds to its literal, which is empty for a computed value.
 	Thresholds map[string]string
 	// PreparedName is the name in a PREPARE that is not nested in other code.

@@ -32,6 +32,8 @@ const (
 	// These matter only to a session with temporary tables.
 	effectRowIdentifierRead
 	effectDeletesRows
+	// effectListen changes the channels. It always comes with effectVisibleState.
+	effectListen
 )
 
 // codeEffect is what the code at an entryPoint may do to a session.
@@ -86,6 +88,9 @@ func findEffects(definitions []*sqlscan.Summary, statelessNames []string) map[en
 		if definition.HiddenState != "" {
 			addEntries(definition, 0, effectHiddenState, codeEffect{hiddenState: definition.HiddenState, objectName: definition.ObjectName})
 		}
+		if definition.HasNestedListen {
+			addEntries(definition, 0, effectListen, codeEffect{})
+		}
 		if definition.AssignsStringSyntax {
 			addEntries(definition, 0, effectStringSyntax, codeEffect{})
 		}
@@ -128,6 +133,8 @@ type Code struct {
 	sequenceEntries []entryPoint
 	// hasSequenceHandler is true if stored code catches the error of currval.
 	hasSequenceHandler bool
+	// hasListen is true if a key is of kind effectListen.
+	hasListen bool
 	// SettingNames are the custom settings in the code.
 	SettingNames []string
 	// CommitActions are those of the tables that the code creates.
@@ -155,6 +162,7 @@ func (c Code) addDefinitions(current, transient []*sqlscan.Summary, statelessNam
 			effect.lastPossibleAt = readAt
 			c.effects[entry] = effect
 		}
+		c.hasListen = c.hasListen || entry.kind == effectListen
 		if entry.kind == effectSequenceRead {
 			c.sequenceEntries = append(c.sequenceEntries, entry)
 			c.hasSequenceHandler = c.hasSequenceHandler || entry.required&sqlscan.ConditionHandler == 0
@@ -192,4 +200,12 @@ func (c *Code) catchesSequenceError(statement *sqlscan.Summary) bool {
 		}
 	}
 	return false
+}
+
+// MayListen reports whether statement may change the session's channels without a command tag that says so.
+func (c *Catalog) MayListen(statement *sqlscan.Summary) bool {
+	code := c.code.Load()
+	return statement.HasNestedListen || code != nil && code.hasListen && slices.ContainsFunc(statement.References, func(name sqlscan.Name) bool {
+		return slices.ContainsFunc(code.entriesByName[name], func(entry entryPoint) bool { return entry.kind == effectListen })
+	})
 }
