@@ -1,11 +1,16 @@
 package gate_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/agent/gate"
+	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
+	"siteshift.example/siteshift/internal/agent/postgres/session"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // The drain holds neither a direct client nor a background worker.
@@ -58,4 +63,31 @@ func TestAListenerMissesNoNotificationOfADirectClientUnnoticed(t *testing.T) {
 	finishHandoff()
 	require.Error(t, f.execute(listener, "SELECT"))
 	require.Equal(t, "true", f.queryText(holder, "SELECT pg_advisory_unlock(1)::text"))
+}
+
+// unreadableQueueDriver may not read the server's memory.
+type unreadableQueueDriver struct{ *session.Driver }
+
+func (unreadableQueueDriver) WatchMessages(context.Context, string) (string, func() bool, error) {
+	return "", nil, pgdata.ErrUnreadableMemory
+}
+
+func TestAListenerMissesNoNotificationWithoutAccessToTheServersMemory(t *testing.T) {
+	t.Parallel()
+	servers := startTwoServers(t)
+	configs := [2]gate.Config{buildPostgresConfig(t, servers[0]), buildPostgresConfig(t, servers[1])}
+	for index, config := range configs {
+		configs[index].Driver = unreadableQueueDriver{config.Driver.(*session.Driver)}
+	}
+	f := postgresFixture{server: servers[1], fixture: startGates(t, configs, nil)}
+	listener := f.connect("LISTEN events")
+	require.NoError(t, f.drain(testTimeout))
+	f.connectTo(servers[f.epoch%2].SocketURL, "NOTIFY events, 'direct'")
+	require.NoError(t, f.getPrimary().RecheckReservations(t.Context()))
+	f.getPrimary().DetachSessions()
+	f.switchPrimary()
+	f.connect("NOTIFY events, 'proxied'")
+	notification, err := listener.WaitForNotification(t.Context())
+	require.NoError(t, err)
+	knownbug.Expect(t, "W70", notification.Payload != "direct", "the listener has missed a notification, and was not closed")
 }

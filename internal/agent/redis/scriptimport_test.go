@@ -2,6 +2,7 @@ package redis
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -89,4 +90,18 @@ func TestAScriptThatIsCalledJustAfterItsDirectLoadCannotKeepAWriteFromTheReplica
 	p := startDataPair(t, "")
 	p.loadScriptsDirectly(unreplicatedScript)
 	knownbug.Expect(t, "L102", !p.isCallReplicated(), "the standby lacks a confirmed write")
+}
+
+func TestACalledScriptIsImportedWithoutAccessToTheServersMemory(t *testing.T) {
+	t.Parallel()
+	p := startDataPair(t, "")
+	digest := p.loadScriptsDirectly("return 1")[0]
+	p.runInSession(1000, []string{"EVALSHA", digest, "0"})
+	// This process has no dictionary of scripts.
+	require.NoError(t, p.primary.Driver.ImportScripts(t.Context(), os.Getpid()))
+	if p.primary.client.InfoMap(t.Context(), "server").Item("Server", "valkey_version") == "" {
+		knownbug.Expect(t, "D93", p.primary.Driver.Scripts.TranslateDigest(digest) == "", "Redis has not returned the text of the script")
+	} else {
+		require.Equal(t, digest, p.primary.Driver.Scripts.TranslateDigest(digest))
+	}
 }
