@@ -11,10 +11,10 @@
 **A second model's test,** in a lab, found three more ways to the original function: `_G._G.redis`, `getmetatable(redis).__index` and `getmetatable(_G).__index`. Each write was confirmed, and no standby had it.
 The prefix's tables now hide their metatables, and its `_G` contains itself; the first test has those cases. Scripts that use `load` as a name, `string.dump` or a shebang got the results of a direct connection.
 
-## Open, with D93: code that a direct client has loaded
+## With D93: code that a direct client has loaded
 
 Redis 7 returns no script's text, so the gate can neither prefix such a script (L102) nor load it at the next primary (D93). A library gets its prefix at the adoption and at each promotion.
-`TestAScriptThatWasLoadedDirectlyCannotKeepAWriteFromTheReplicas` and `TestAHandoffKeepsAScriptThatWasLoadedDirectly` are the expected failures. These options were not built.
+Of these options, only the third was built, as the last section says.
 
 | Option | Obstacle |
 |---|---|
@@ -33,8 +33,20 @@ A third model tried the remaining ways on Redis 7.0.15, with a script that was l
 | Replace `redis.set_repl` for all scripts, also with `rawset` | The table is read-only. |
 | Call it inside `MULTI` | Its write is still not logged. |
 
-So only the first and the third option above are left. The first takes away ordinary use, and the third is not built.
+Valkey's `SCRIPT SHOW` was then used for the digests that clients had called through the gate, at a handoff.
 
-**D93 on Valkey is fixed for the scripts in use.** The gate notes up to 4,096 unknown digests, and a handoff's preflight and seal fetch their text with `SCRIPT SHOW`. From then on they count as loaded through a proxy, with their prefix.
-`TestAHandoffKeepsAScriptThatWasLoadedDirectlyAndCalledThroughTheGate` passes on Valkey 9.1, and is an expected failure on Redis 7.0. It costs one local round trip there, while clients call such scripts.
-No server lists its scripts, so one that no client has called through a proxy is still lost.
+## The scripts are read from the server's memory
+
+The obstacle was smaller than expected. Each server exports `lctx` or `evalCtx`, and the type of its dictionary of scripts, and the start of that struct is the same in all of them.
+Package `scriptmemory` lists the digests and reads the texts. A text counts only if it has its digest, so an unknown layout or a concurrent change can only omit a script. Valkey supplies a text that is not found that way.
+The agent imports the scripts at the adoption, once a second, and at a handoff's preflight and seal, if `INFO memory` shows a change or a client has called an unknown digest. From then on they count as loaded through a proxy.
+
+- **Tests:** those of `scriptimport_test.go`. They passed on Redis 7.0.15, 7.2.11, 7.4.7 and 8.8.0, and on Valkey 9.1.
+- **Cost:** one `INFO memory` a second for each primary, and one in the seal. A change of the scripts costs about five system calls for each. Scripts that no client has called through a proxy fill at most half of the gate's cache,
+  so that generated ones evict nothing, and a server with over 16,384 is not read. After a direct `SCRIPT FLUSH` and load, a script with a prefix gets `NOSCRIPT` through a proxy for up to a second.
+- **What failed:** the first version remembered the server's number of scripts from before its own loads. A flush and a new load restored that number, and the prefixed text stayed missing.
+
+**Left of L102:** a call within a second of the direct load (`TestAScriptThatIsCalledJustAfterItsDirectLoadCannotKeepAWriteFromTheReplicas`), and a library that was loaded directly since the last promotion.
+Reading the dictionary before each unknown digest would take a session loop milliseconds, on the usual path of `EVALSHA` and then `EVAL`. Replacing a library while clients run could undo their own concurrent `FUNCTION LOAD REPLACE`.
+
+**Left of both:** a Redis whose memory the agent may not read, such as an adopted one under `ptrace_scope=1` (`TestACalledScriptIsImportedWithoutAccessToTheServersMemory`). The table above shows that nothing else has the text.

@@ -15,4 +15,8 @@
 **MySQL.** InnoDB checks each page that it reads. On a stock 8.4.2, a changed byte and a zeroed leaf page each ended the server at the first read, with no wrong result, in one trial each.
 So a promoted replica with such a page costs another failover.
 
-**Open, with fixes left to try:** a periodic pass over MySQL's pages; a missing segment of `pg_xact`, which fails its readers; an abort that has turned into a commit; and `pg_multixact`.
+**`pg_multixact`** has no checksums either, and a zeroed member hides a row's updater. The server only appends to it, so each pass now counts the sectors that are not zero, up to the position of the replica's last checkpoint.
+A replica is copied if both peers have more, in two reads (`TestAPassFindsAZeroedSectorOfTheMultixacts`, on PostgreSQL 15 and 18). The peers are asked only about a segment with a sector of zeros. It costs one read of those files in each pass.
+
+**Not built.** A missing segment of either fails its readers, and gives no wrong answer; a check could not tell it from a truncation that the peers have not replayed. A pass over MySQL's pages would only save the second failover.
+Changed bits that are not zeros, such as an abort that has turned into a commit, need a comparison of hashes, which two copies of a damaged replica would win.

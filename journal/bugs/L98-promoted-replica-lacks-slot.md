@@ -37,3 +37,7 @@ and the winner gets the same messages in both cases. In the second it must promo
 `catalog_xmin`, so its vacuum can remove catalog rows that the copy needs, and PostgreSQL 15 then decodes wrongly without an error. Only the trigger can be made rarer, by copying the slots during a rewind; that was not tried.
 
 While the origins are locked, a drop reaches the standbys only as an order ([W26](W26-dropped-slot-returns.md)). A standby remembers such drops, and does not take those slots back from one that has missed the order.
+
+**Examined again, with no change.** The winner and the first replica to answer are a majority, so the loss needs a slot that is on no majority of the site, and on no replica that answers within 2 s, of the other site's three either.
+Copying during a rewind would help only if two replicas of a site are rebuilt at once during a link cut. Otherwise the slot is new, and only holding the reply to its creation until a standby has restarted with it would close that.
+No slot could then be created while a standby is down, since the other may not restart. Both were weighed by reading, and not built.

@@ -9,4 +9,5 @@
 - The key signs every segment of every session, and not only the handshake.
 - An agent of 8fd8432b could not reach a server that a newer one has left running, and stored code that connects to `inet_server_addr()` would hang.
 
-A socket filter that checks only a secret in the first segment would avoid the second cost, and is the next thing to try. The client needs the server's password, and gains no privilege.
+**A second prototype failed.** It was to attach a socket filter that accepts a handshake only with a secret in an IP option, which avoids the second cost. As the server's own user, `pidfd_getfd` succeeded,
+and `SO_ATTACH_FILTER` on the listening socket returned `EPERM`. An agent runs as that user. The other two costs would have remained, and the third takes away ordinary use. The client needs the server's password, and gains no privilege.

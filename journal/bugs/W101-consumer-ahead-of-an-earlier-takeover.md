@@ -7,5 +7,5 @@
 - **Test:** `TestAConsumerIsCheckedAgainstTheTakeoversOfBothSites`.
 - **Cost:** None.
 
-**Left, under W65, with a fix to try:** a second takeover by the same site replaces its mark, and a timeline's history does not show which fork was a takeover. The consumer must have been stopped by its error from
-the first takeover through a rejoin, a handoff and the second. Storing the fork with each slot would close that.
+**A second takeover by the same site** replaces its mark. But a takeover skips eight timelines, so the history shows its fork, and nothing has to be stored. Each such gap before the last takeover now counts
+(`TestAConsumerIsCheckedAgainstAnEarlierTakeoverOfTheSameSite`). A failover after eight unused epochs looks the same. That can reject only a consumer whose slot is still confirmed before a later takeover's fork, and it then receives changes again.

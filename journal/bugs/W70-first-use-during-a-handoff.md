@@ -18,8 +18,25 @@
 **Direct clients and background workers** are not held by the drain, and the sealed server answers no query. So the recheck scans the WAL on to the seal. If a catalog has changed during the hold, the target replays that position and reads it
 (`TestAnExtensionThatADirectClientFirstUsesJustBeforeTheSealBlocks`). With differing hosts, such a hold takes a round trip and a login longer. A target of 8fd8432b gives no answer, and the handoff goes on as it did.
 
-**Open, with a fix left to try.** A listener can miss the `NOTIFY` of such a client between its capture and the seal, or between the promotion and its restored `LISTEN`. The WAL does not show which commit has notified.
-Closing every listener after any unheld commit would close them at each handoff beside a busy direct writer. Comparing the head of the notification queue in the server's shared memory would be exact, and was not tried.
+## Notifications of such clients
+
+A listener could miss one between its final capture and the seal, or between the promotion and its restored `LISTEN`. The WAL does not show which commit has notified, and closing every listener after any
+unheld commit would close them at each handoff beside a busy direct writer.
+
+- **Fix:** Each `NOTIFY` moves the head of a queue in the shared memory, which the agent can read while the server is sealed. The gate reads it before the final capture, and again after the seal. If it has moved, the listeners are treated like
+  any session that cannot be reserved: a cutover or an `evacuate` aborts, and a rollback or `--terminate-sessions` sends the reservations again without them, which closes them. The next primary compares its own head after it has run `LISTEN`,
+  and closes them if that has moved. After a restart of the agent, it compares with the head from before. A transaction that has appended but not committed holds a lock, and counts as a move.
+  The ownership protocol has no new message or phase: this runs in the existing checks of the sealed primary.
+- **Test:** `TestAListenerMissesNoNotificationOfADirectClientUnnoticed`, on PostgreSQL 15 and 18. The restart's comparison has no test with a notification.
+- **Cost:** With a listener, two queries and a read of the executable's symbols at each of the two primaries, inside the hold. The head does not show the channel or the database, so an unrelated notification counts too.
+  A background worker that notifies all the time aborts each cutover without `--terminate-sessions`.
+- **Rejected:** Copying the entries into the reserved states. It needs the layout of the queue's buffers and each sender's fate at the seal.
+
+**Left:** an agent that may not read that memory (`TestAListenerMissesNoNotificationWithoutAccessToTheServersMemory`), and a seal by shutdown. No statement shows the head, and a sealed server runs none.
+By reading, a notification is also missed if its sender has released the lock and not yet signalled the listener during the whole capture.
+
+## Catalogs
+
 By reading, a commit that is logged before the preflight and waits for a standby throughout it escapes the checks of the catalogs, and a move within a site has no such recheck.
 
 A second model read the check after the drain, for a new or a dropped database, a record at a page boundary and WAL that is gone, and found nothing. It ran no lab with differing hosts.
