@@ -9,7 +9,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -87,11 +86,9 @@ func startTakeoverLab(t *testing.T, lostSite domain.Site, doAllWait bool) *takeo
 	l.waitForWrites(t, lab.North, lab.Ridge)
 	labtest.WaitUntil(t, func() error {
 		// The dry run also shows that a site which answers is not taken over.
-		var result api.CommandResult
-		l.RunCommand(t, "site", "takeover", "--lost", string(lostSite), "--dry-run", "--json").DecodeJSON(t, &result)
-		if result.Outcome != api.CommandDeclined || !strings.Contains(result.Reason, "is not lost") {
-			return fmt.Errorf("the result is %+v, expected a refusal", result)
-		}
+		result := l.runSiteCommand(t, 3, "takeover", "--lost", string(lostSite), "--dry-run")
+		require.Equal(t, api.CommandDeclined, result.Outcome)
+		require.Contains(t, result.Reason, "is not lost")
 		for _, resource := range result.Takeover.Resources {
 			if expectsWait := doAllWait || resource.Name == ledgerName; resource.WaitedForBothSites != expectsWait || resource.CompleteUntil.IsZero() {
 				return fmt.Errorf("the report is %+v, expected a time and a wait of %t", resource, expectsWait)
