@@ -30,7 +30,7 @@
 //     advance and rollback have the phases from preflight to promote, and abort has back_off and reopen. An RTT of 40 ms widens
 //     them. Writes must resume while the fault lasts.
 //   - random/N has three rounds of up to three overlapping faults and an operator's command. A site has at most one fault each
-//     among its data hosts, control nodes and proxies.
+//     among its data hosts, control nodes and proxies. In random/long_faults/N, each fault outlasts the suspicion timeout.
 //   - overlapping/N starts ten kills, pauses and cuts of 6 s, 2 to 5 s apart, while the batch moves back and forth. A fault that
 //     takes a second replica or control node of a site before the first has recovered is exempt from P4.
 //   - peak/OPERATION/CONDITION needs an otherwise idle host. 200 more sessions load one database, limited by CPU time or by

@@ -8,6 +8,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab"
+	"siteshift.example/siteshift/internal/ownership"
 )
 
 const (
@@ -22,14 +23,21 @@ const (
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	var scenarios []scenario
 	for number := 1; number <= maxRandomScenarioCount; number++ {
-		scenarios = append(scenarios, scenario{name: fmt.Sprintf("random/%d", number), isShort: number <= shortRandomScenarioCount, run: func(e *experiment) {
-			for range roundCount {
-				e.runRandomRound()
-				e.waitForRecovery()
-			}
-		}})
+		scenarios = append(scenarios,
+			buildRandomScenario(fmt.Sprintf("random/%d", number), number <= shortRandomScenarioCount, 0),
+			buildRandomScenario(fmt.Sprintf("random/long_faults/%d", number), number == 1, ownership.SuspicionTimeout))
 	}
 	runScenarios(t, *durationLimit, scenarios)
+}
+
+func buildRandomScenario(name string, isShort bool, minFaultDuration time.Duration) scenario {
+	return scenario{name: name, isShort: isShort, run: func(e *experiment) {
+		for range roundCount {
+			e.runRandomRound()
+			e.keepLoad(minFaultDuration)
+			e.waitForRecovery()
+		}
+	}}
 }
 
 // runRandomRound injects overlapping faults, with an operator's command at a random point among them.

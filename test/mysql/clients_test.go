@@ -57,6 +57,9 @@ func (f *fixture) testClients(t *testing.T) {
 	host, port, _ := net.SplitHostPort(f.config.Addr)
 	admin, caFile := f.connect(t, asAdmin), f.authority.CertificateFile
 	runStatements(t, admin, "CREATE DATABASE blog; GRANT ALL ON blog.* TO shop")
+	// A driver that ignores its TLS option cannot log in to this account.
+	const tlsUser = "jdbc_tls"
+	runStatements(t, admin, "CREATE USER "+tlsUser+" IDENTIFIED BY '"+f.config.Passwd+"' REQUIRE SSL; GRANT ALL ON shop.* TO "+tlsUser)
 	// WordPress goes on after each answer, so this has to follow the exit of the clients.
 	t.Cleanup(func() {
 		_, err := admin.ExecContext(context.WithoutCancel(t.Context()), "DROP DATABASE blog")
@@ -83,7 +86,7 @@ func (f *fixture) testClients(t *testing.T) {
 		"jdbc": startClient(t, "", "java", "-cp", "/usr/share/java/mariadb-java-client.jar", "testdata/Client.java",
 			"jdbc:mariadb://"+f.config.Addr+"/shop?useServerPrepStmts=true&allowPublicKeyRetrieval=true", f.config.User, f.config.Passwd),
 		"jdbc with TLS": startClient(t, "", "java", "-cp", "/usr/share/java/mariadb-java-client.jar", "testdata/Client.java",
-			"jdbc:mariadb://"+f.config.Addr+"/shop?sslMode=verify-full&serverSslCert="+caFile, f.config.User, f.config.Passwd),
+			"jdbc:mariadb://"+f.config.Addr+"/shop?useSSL=true&serverSslCert="+caFile, tlsUser, f.config.Passwd),
 		"wordpress": startClient(t, "", "php", "-d", "openssl.cafile="+caFile, "testdata/wordpress.php", f.config.Addr, f.config.User, f.config.Passwd, "blog"),
 	}
 	requireSite := func(site domain.Site) {
