@@ -94,11 +94,7 @@ func StartLab(t testing.TB, options lab.Options) *Lab {
 	if options.Executable == "" {
 		options.Executable = GetExecutable(t)
 	}
-	weight := largeLabSlotCount
-	if options.Size == lab.SizeMinimal {
-		weight = minimalLabSlotCount
-	}
-	acquireSlots(t, weight)
+	AcquireLabSlots(t, options.Size)
 	options.Directory, options.ReportProgress = CreateDirectory(t), t.Logf
 	started, err := lab.Up(t.Context(), options)
 	require.NoError(t, err)

@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"siteshift.example/siteshift/internal/lab"
 )
 
 // See journal/ci-time.md for the measurements behind these values.
@@ -35,6 +37,16 @@ var slotQueue sync.Mutex
 func AcquireSlot(t testing.TB) {
 	t.Helper()
 	acquireSlots(t, largeLabSlotCount)
+}
+
+// AcquireLabSlots is AcquireSlot for one lab of size.
+func AcquireLabSlots(t testing.TB, size lab.Size) {
+	t.Helper()
+	weight := largeLabSlotCount
+	if size == lab.SizeMinimal {
+		weight = minimalLabSlotCount
+	}
+	acquireSlots(t, weight)
 }
 
 // acquireSlots takes weight slots. The slots are file locks, so they limit all of a user's test processes together.

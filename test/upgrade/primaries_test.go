@@ -21,6 +21,15 @@ func (c cluster) listPrimaryPIDs(t *testing.T) map[string]int {
 	return pids
 }
 
+func (c cluster) restartAgentsInPlace(t *testing.T, site domain.Site) {
+	for _, node := range c.MustGetStatus(t).Processes {
+		if node.Role == lab.RoleAgent && node.Site == site {
+			c.restartNode(t, node, syscall.SIGUSR2) // RestartKillSignal of the agent's unit
+			c.RequireHealthy(t)
+		}
+	}
+}
+
 // upgradeAgentsInPlace upgrades the agents of site, which owns the catalog, while that has contents that a change of primary discards.
 func (c cluster) upgradeAgentsInPlace(t *testing.T, site domain.Site) {
 	expectedPIDs, databaseURL := c.listPrimaryPIDs(t), c.GetURL(estate.CatalogDatabase, site)
@@ -32,12 +41,7 @@ func (c cluster) upgradeAgentsInPlace(t *testing.T, site domain.Site) {
 	defer cache.Close()
 	require.NoError(t, cache.Set(t.Context(), "note", "kept", 0).Err())
 
-	for _, node := range c.MustGetStatus(t).Processes {
-		if node.Role == lab.RoleAgent && node.Site == site {
-			c.restartNode(t, node, syscall.SIGUSR2) // RestartKillSignal of the agent's unit
-			c.RequireHealthy(t)
-		}
-	}
+	c.restartAgentsInPlace(t, site)
 
 	require.Equal(t, expectedPIDs, c.listPrimaryPIDs(t))
 	note, err := cache.GetDel(t.Context(), "note").Result()

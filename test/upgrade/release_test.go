@@ -10,12 +10,14 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/require"
 
+	"siteshift.example/siteshift/internal/lab"
 	"siteshift.example/siteshift/test/labtest"
 )
 
 const (
 	firstRelease  = "d60c6e8"
-	latestRelease = "cc449ca"
+	secondRelease = "cc449ca"
+	latestRelease = "8fd8432b"
 )
 
 // buildRelease builds commit from the repository's history. With -trimpath, the build cache serves later builds.
@@ -39,7 +41,7 @@ func installExecutable(t *testing.T, sourcePath, path string) {
 }
 
 // startReleasedLab lets the release at commit start a lab, so that it writes every file, the inventory too.
-func startReleasedLab(t *testing.T, commit string) cluster {
+func startReleasedLab(t *testing.T, commit string, size lab.Size, flags ...string) cluster {
 	// The lab's account cannot enter t.TempDir.
 	binDirectory, err := os.MkdirTemp("", "siteshift-upgrade-")
 	require.NoError(t, err)
@@ -47,9 +49,10 @@ func startReleasedLab(t *testing.T, commit string) cluster {
 	require.NoError(t, os.Chmod(binDirectory, 0o755))
 	executablePath := filepath.Join(binDirectory, "siteshift")
 	installExecutable(t, buildRelease(t, commit), executablePath)
-	labtest.AcquireSlot(t)
+	labtest.AcquireLabSlots(t, size)
 	labDirectory := labtest.CreateDirectory(t)
-	output, err := exec.CommandContext(t.Context(), executablePath, "lab", "up", "--directory", labDirectory).CombinedOutput()
+	arguments := append([]string{"lab", "up", "--directory", labDirectory, "--size", string(size)}, flags...)
+	output, err := exec.CommandContext(t.Context(), executablePath, arguments...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	return cluster{labtest.OpenLab(t, labDirectory), executablePath}
+	return cluster{labtest.OpenLab(t, labDirectory), executablePath, new([]period)}
 }

@@ -23,22 +23,33 @@ func applyToProcesses(t *testing.T, processes []lab.Process, action func(context
 	require.NoError(t, group.Wait())
 }
 
+// killProcesses kills the nodes and servers among processes.
+func (c cluster) killProcesses(t *testing.T, processes []lab.Process) {
+	// Paused agents cannot start an election when the first of them exits.
+	applyToProcesses(t, processes, c.PauseProcess, lab.RoleAgent)
+	applyToProcesses(t, processes, c.KillProcess, lab.RoleAgent)
+	applyToProcesses(t, processes, c.KillProcess, lab.RolePostgres, lab.RoleRedis, lab.RoleMySQL, lab.RoleControl, lab.RoleProxy)
+}
+
+func (c cluster) startNodes(t *testing.T, processes []lab.Process) {
+	applyToProcesses(t, processes, c.StartProcess, lab.RoleControl, lab.RoleAgent, lab.RoleProxy)
+}
+
+// TestAClusterWithAMySQLAndATakeoverIsUpgraded opens the stored data of latestRelease.
 func TestTheStoredDataOfEachReleaseOpens(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{firstRelease, latestRelease} {
+	for _, commit := range []string{firstRelease, secondRelease} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
-			c := startReleasedLab(t, commit)
+			c := startReleasedLab(t, commit, lab.SizeSmall)
+			c.warmUpPools(t)
 			var batches []string
 			checkHistory := c.runUnderLoad(t, func() { batches = c.moveBatches(t) })
 			moved, seedingCount, processes := c.listMovedResources(t), c.countCopies(t), c.MustGetStatus(t).Processes
 
-			// Paused agents cannot start an election when the first of them exits.
-			applyToProcesses(t, processes, c.PauseProcess, lab.RoleAgent)
-			applyToProcesses(t, processes, c.KillProcess, lab.RoleAgent)
-			applyToProcesses(t, processes, c.KillProcess, lab.RolePostgres, lab.RoleRedis, lab.RoleControl, lab.RoleProxy)
+			c.killProcesses(t, processes)
 			installExecutable(t, labtest.GetExecutable(t), c.executablePath)
-			applyToProcesses(t, processes, c.StartProcess, lab.RoleControl, lab.RoleAgent, lab.RoleProxy)
+			c.startNodes(t, processes)
 
 			require.Equal(t, moved, c.listMovedResources(t))
 			checkHistory()

@@ -1,4 +1,4 @@
-// Package upgrade tests the upgrade of a running cluster from the latest release, by the steps of
+// Package upgrade tests the upgrade of a running cluster from the last two releases, by the steps of
 // docs/operations/deployment.md. It guards the stored formats and the messages between nodes of different versions.
 package upgrade
 
@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -22,7 +24,13 @@ import (
 	"siteshift.example/siteshift/test/labtest"
 )
 
-const maxRequestRate = 60
+const (
+	maxRequestRate = 60
+	warmUpDuration = 2 * time.Second
+)
+
+// idleClosePattern matches the errors of net/http for a request that has got no byte of a response.
+var idleClosePattern = regexp.MustCompile(`(: EOF|connection reset by peer|broken pipe|server closed idle connection)$`)
 
 func TestMain(m *testing.M) { labtest.RunTests(m) }
 
@@ -30,7 +38,11 @@ type cluster struct {
 	*labtest.Lab
 	// executablePath is the file that the nodes run.
 	executablePath string
+	// releasedDrains holds the periods in which a proxy of the release has drained.
+	releasedDrains *[]period
 }
+
+type period struct{ start, end time.Time }
 
 // upgradeNodes restarts the selected nodes one at a time: control nodes, then agents, then proxies.
 func (c cluster) upgradeNodes(t *testing.T, isSelected func(lab.Process) bool) {
@@ -67,7 +79,9 @@ func (c cluster) restartNode(t *testing.T, node lab.Process, signal syscall.Sign
 // restartProxy lets a second process keep the connections while the first restarts.
 func (c cluster) restartProxy(t *testing.T, proxy lab.Process) {
 	successor := c.StartProxySuccessor(t, proxy.Name)
+	start := time.Now()
 	c.restartNode(t, proxy, syscall.SIGTERM)
+	*c.releasedDrains = append(*c.releasedDrains, period{start, time.Now()})
 	labtest.WaitForProxyStarts(t, proxy.Log, 2)
 	require.NoError(t, successor.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, successor.Wait())
@@ -116,14 +130,12 @@ func (c cluster) countCopies(t *testing.T) (count int) {
 	for _, path := range paths {
 		log, err := os.ReadFile(path)
 		require.NoError(t, err)
-		count += strings.Count(string(log), "starting a copy")
+		count += strings.Count(string(log), "starting a copy") + strings.Count(string(log), "replacing the data by a copy")
 	}
 	return count
 }
 
-// runUnderLoad checks the history of the requests that overlap steps, none of which may fail. checkHistory
-// compares that history with the databases again.
-func (c cluster) runUnderLoad(t *testing.T, steps func()) (checkHistory func()) {
+func (c cluster) startLoad(t *testing.T) (load.Target, *load.Generator) {
 	target, err := c.GetLoadTarget()
 	require.NoError(t, err)
 	options := load.GetDefaultOptions()
@@ -131,14 +143,41 @@ func (c cluster) runUnderLoad(t *testing.T, steps func()) (checkHistory func()) 
 	options.LimitProbes()
 	generator, err := load.Start(t.Context(), target, options)
 	require.NoError(t, err)
+	return target, generator
+}
+
+// warmUpPools lets the shop open its connections. On a starved host, their backlog can outlast the clients' timeout (C33).
+func (c cluster) warmUpPools(t *testing.T) {
+	_, generator := c.startLoad(t)
+	time.Sleep(warmUpDuration)
+	generator.Stop()
+}
+
+// hasMetIdleClose reports whether operation is an HTTP request that failed as its connection was closed by a draining proxy of the release.
+// The manual names this failure. Those proxies close their idle connections after 500 ms, even while a client still uses them.
+func (c cluster) hasMetIdleClose(history *load.History, operation load.Operation) bool {
+	end := history.StartTime.Add(operation.End)
+	return operation.Kind != load.KindProbe && idleClosePattern.MatchString(operation.Error) &&
+		slices.ContainsFunc(*c.releasedDrains, func(drain period) bool {
+			return end.After(drain.start) && history.StartTime.Add(operation.Start).Before(drain.end)
+		})
+}
+
+// runUnderLoad checks the history of the requests that overlap steps, none of which may fail, except by hasMetIdleClose.
+// checkHistory compares that history with the databases again.
+func (c cluster) runUnderLoad(t *testing.T, steps func()) (checkHistory func()) {
+	target, generator := c.startLoad(t)
 	steps()
 	history := generator.Stop()
 	checkHistory = func() {
-		report, err := load.Check(t.Context(), target, history, c.GetDirectory(), false)
+		report, err := load.Check(t.Context(), target, history, c.GetDirectory(), true)
 		require.NoError(t, err)
 		report.WriteLatencies(t.Output())
 		report.WriteVerdict(t.Output())
 		require.NoError(t, report.GetError())
+		require.Empty(t, slices.DeleteFunc(slices.Clone(history.Operations), func(operation load.Operation) bool {
+			return operation.Outcome == load.OutcomeOK || c.hasMetIdleClose(history, operation)
+		}), "failed operations")
 		require.Positive(t, report.AcknowledgedWriteCount)
 		require.Less(t, report.Latencies[load.KindProbe].Max, float64(ownership.StallLimit.Milliseconds()))
 	}
@@ -148,9 +187,18 @@ func (c cluster) runUnderLoad(t *testing.T, steps func()) (checkHistory func()) 
 
 func TestAClusterIsUpgradedFromTheReleasedVersionUnderLoad(t *testing.T) {
 	t.Parallel()
-	c := startReleasedLab(t, latestRelease)
+	for _, commit := range []string{secondRelease, latestRelease} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			testRollingUpgrade(t, startReleasedLab(t, commit, lab.SizeSmall))
+		})
+	}
+}
+
+func testRollingUpgrade(t *testing.T, c cluster) {
 	seedingCount := c.countCopies(t)
 	require.Positive(t, seedingCount)
+	c.warmUpPools(t)
 
 	var batches, moved []string
 	c.runUnderLoad(t, func() {
