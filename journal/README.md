@@ -116,6 +116,7 @@ Each entry records one design decision: the problem, every option that was tried
 ## Tests, labs and leads
 
 - [The time of CI](ci-time.md)
+- [Upgrades from the released versions](upgrades.md)
 - [Measurements that left the manual](earlier-measurements.md)
 - [Leads on control nodes and the HTTP proxy](control-leads.md)
 - [Leads in the control plane](control-plane-leads.md)
