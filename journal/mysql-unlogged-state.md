@@ -44,14 +44,14 @@ Annotations and properties are the payload of markers, which the first release s
 ## Repairs under the statement's lock
 
 A schema change keeps its table locked until the capture acknowledges it. So the capture can queue `LOCK TABLES` first, and have the table before any client, even a direct one (`repair.go`).
-It then [adds a key](bugs/L103-mysql-standby-updates-wrong-row.md), [rewrites numbered rows](bugs/L101-mysql-gaps-of-the-unlogged-state.md), [closes the table](bugs/L100-session-precision-in-generated-columns.md), or [drops it](bugs/H169-mysql-table-that-innodb-refuses.md). No reply waits, and no other table.
+It then [rewrites numbered rows](bugs/L101-mysql-gaps-of-the-unlogged-state.md), [closes the table](bugs/L100-session-precision-in-generated-columns.md), or [drops it](bugs/H169-mysql-table-that-innodb-refuses.md). No reply waits, and no other table.
 
 My first version found no lock: `metadata_locks` shows an upgraded lock with its first type, which is `SHARED_UPGRADABLE` for `ALTER TABLE` and `SHARED` for `CREATE TABLE`.
 
 ## Temporary tables
 
 The invisible key, `sql_require_primary_key` and the disabled engines also applied to temporary tables (W75, D98), and the server has no setting for permanent ones only.
-They are gone. The order of rows matters only for a numbering, which is refused. The gate gives a permanent table's other engine an unknown name, which the server refuses or replaces as it did a disabled one.
+They are gone. The order of rows matters only for a numbering, which is rewritten or refused. The gate gives a permanent table's other engine an unknown name, which the server refuses or replaces as it did a disabled one.
 
 ## Cost
 

@@ -6,4 +6,9 @@
 - **Test:** `TestAPrimaryWhoseRedoLogHangsFails`.
 - **Cost:** One query a second on an idle primary.
 - **Also fixed:** A damaged record in the last segment of the agent's log blocked copies until that segment was full. It now ends with the next entry (`TestAStandbyIsCopiedPastADamagedRecordOfTheLastSegment`).
-- **Left, by reading:** A replica that fails at each start is not copied. A count of failed starts, as PostgreSQL has, was not tried.
+
+## A replica that fails at each start
+
+- **Fix:** After five failed starts in a row, a standby is copied if the last one has logged an error about its files, and none about space, memory or permissions (`failedstart.go`). If the copy does not start either, it is not repeated.
+- **Test:** `TestAStandbyThatFailsAtEachStartIsCopiedOnlyIfItsDataIsTheCause`.
+- **Cost:** A setting that only InnoDB refuses can cause one needless copy for each run of the agent. The old files are kept until the copy is complete.

@@ -28,3 +28,5 @@ The first such request after a schema change reads the dictionary, which delays 
 
 **Open:** a direct client of an adopted server, an event, and dynamic SQL that ends with an error (`TestKnownBugADirectClientWritesADivisionUnderItsOwnPrecision`). Stock replication differs in the same way.
 No table shows the precision of an open table, and the time of the variable's last `SET` is that of the gate's last login.
+A marker as in [L106](L106-mysql-session-time-zone.md) cannot carry it: no event has the variable, and the session that has opened the table may only have read it.
+A test of that marker showed that `DAYNAME` and `NO_UNSIGNED_SUBTRACTION` also keep the value of the session that has opened the table. The gate does not refuse those, since many pools set `sql_mode` at each login.

@@ -16,7 +16,6 @@
 
 ## L101: a numbering that bypasses the gate
 
-Since [L103](L103-mysql-standby-updates-wrong-row.md), only a table with partitions or another `AUTO_INCREMENT` column stays without a key.
 After two overlapping inserts, a direct or dynamic `ADD id serial` gave `1a,2b` on the primary and `1b,2a` after an immediate failover.
 The capture now [takes the table's lock next](../mysql-unlogged-state.md#repairs-under-the-statements-lock), and deletes and inserts all rows in one logged transaction. A failover before that leaves numbers that nobody has read.
 The test is `TestRowsWithoutAKeyKeepTheirNumbersAtAnImmediateFailover`. If the new column is no unique key by itself, a standby that differs fails at the deletion, and is copied.

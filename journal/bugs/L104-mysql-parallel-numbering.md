@@ -10,3 +10,4 @@
 - **Option that lost:** `innodb_parallel_read_threads = 1` slows every `COUNT(*)` and index build, and a session can override it.
 - **Test:** `TestEachReplicaNumbersTheRowsOfALargeTableAlike`, `TestATableThatLosesItsAutoIncrementColumnOrHasPartitionsGetsAUniqueKey`.
 - **Cost:** Such an `ALTER TABLE` uses one thread, and reports its rows as affected. It blocked writes before too. A reviewer found that it now fails on zero dates in strict mode, and if it also renames a foreign key's column. L101 now also covers tables with a key.
+  That stays. Leaving such a table to the rewrite needs a scan for zero dates on the gate's event loop, and helps only up to 64 MiB. The server has no way to change `sql_mode` or its thread count for one `ALTER TABLE`.

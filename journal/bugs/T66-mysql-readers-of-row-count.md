@@ -5,3 +5,4 @@
 - **Cause.** The gate listed the readers of `ROW_COUNT()` on its event loop, and kept the list for only 1 s.
 - **Fix.** It lists them only after a schema change (203461f2). The tester's script passes.
 - **Cost.** Two stalls of up to 0.18 s remain after a schema change.
+- **Later.** That code went with [the invisible key](L103-mysql-standby-updates-wrong-row.md#the-key-is-gone).

@@ -148,3 +148,12 @@ func TestKnownBugADirectClientWritesADivisionUnderItsOwnPrecision(t *testing.T) 
 	const query = "SELECT third FROM shop.thirds"
 	knownbug.Expect(t, "L100", first.readValue(query) != second.readValue(query), "the standby has another value")
 }
+
+func TestKnownBugATableKeepsTheLocaleOfTheSessionThatHasOpenedIt(t *testing.T) {
+	first, second := startPair(t)
+	first.runStatements(first.connect(toolchain.MySQLSuperuser), `CREATE TABLE days (day date PRIMARY KEY, name text AS (DAYNAME(day)) STORED); FLUSH TABLES;
+		SET lc_time_names = de_DE; DO (SELECT COUNT(*) FROM days); SET lc_time_names = DEFAULT; INSERT INTO days (day) VALUES ('2024-01-05')`)
+	second.awaitReplay(first)
+	const query = "SELECT name FROM shop.days"
+	knownbug.Expect(t, "L100", first.readValue(query) != second.readValue(query), "the standby has another value")
+}

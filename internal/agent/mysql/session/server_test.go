@@ -42,6 +42,7 @@ func TestSessionsOfAServerWithOtherDefaults(t *testing.T) {
 	t.Run("a variable of generated columns cannot stay changed", s.testTableVariables)
 	t.Run("CONNECTION_ID() changes, as a dry run says", s.testConnectionID)
 	t.Run("KILL accepts a CONNECTION_ID() of an earlier server", s.testKillByEarlierID)
+	t.Run("the gate has no binary log and no change of the user", s.testUnsupportedCommands)
 	t.Run("replies equal those of a direct connection", s.testDifferential)
 	t.Run("a marker does not show in any reply", s.testMarkers)
 }
@@ -61,6 +62,15 @@ func (s *testServer) readGreeting(t *testing.T) mysqlwire.Greeting {
 	greeting, err := s.driver.readGreeting(t.Context(), func() (net.Conn, error) { return net.Dial("tcp", s.address) })
 	require.NoError(t, err)
 	return greeting
+}
+
+func (s *testServer) testUnsupportedCommands(t *testing.T) {
+	const commandChangeUser, codeUnknownCommand = 0x11, 1047
+	for _, command := range []byte{commandChangeUser, mysqlwire.CommandBinlogDump} {
+		reply, err := s.connect(t).exchange(command, "shop\x00\x00shop\x00")
+		require.NoError(t, err)
+		knownbug.Expect(t, "D92", mysqlwire.DecodeError(reply[mysqlwire.HeaderSize:]).Code == codeUnknownCommand, "the command is unknown")
+	}
 }
 
 func (s *testServer) testGreeting(t *testing.T) {
