@@ -84,13 +84,11 @@ func (p *Proxy) forwardCall(c *call) {
 		c.relayUpgradedConnection()
 	} else if err := c.writeResponse(isBodyDue); err != nil {
 		slog.Debug("response aborted", "service", c.service.Name, "error", err)
-		_, isReset := errors.AsType[http2.StreamError](err)
-		if isReset || !isGRPC(response.Header) || !body.isBetweenMessages() || c.request.Context().Err() != nil {
+		if !isGRPC(response.Header) || !body.isBetweenMessages() || c.request.Context().Err() != nil {
 			panic(http.ErrAbortHandler)
 		}
-		// A direct client reports a lost connection as UNAVAILABLE, and a reset stream as INTERNAL.
 		c.headOutcome = api.OutcomeReset
-		for name, values := range newGRPCStatus(codes.Unavailable, errConnectionLost) {
+		for name, values := range newGRPCStatus(describeStreamFailure(err)) {
 			c.writer.Header()[http.TrailerPrefix+name] = values
 		}
 	}
@@ -232,6 +230,15 @@ func (c *call) closeIfUploading() {
 // resetCodes has the resets that a direct gRPC client does not report as INTERNAL.
 var resetCodes = map[http2.ErrCode]codes.Code{
 	http2.ErrCodeCancel: codes.Canceled, http2.ErrCodeEnhanceYourCalm: codes.ResourceExhausted, http2.ErrCodeInadequateSecurity: codes.PermissionDenied,
+	http2.ErrCodeRefusedStream: codes.Unavailable,
+}
+
+// describeStreamFailure returns the status that a direct gRPC client reports for err, which is a reset or a lost connection.
+func describeStreamFailure(err error) (code codes.Code, cause error) {
+	if reset, isReset := errors.AsType[http2.StreamError](err); isReset {
+		return cmp.Or(resetCodes[reset.Code], codes.Internal), fmt.Errorf("the service reset the call with %s", reset.Code)
+	}
+	return codes.Unavailable, errConnectionLost
 }
 
 func (c *call) writeGRPCStatus(code codes.Code, cause error) {
@@ -241,14 +248,14 @@ func (c *call) writeGRPCStatus(code codes.Code, cause error) {
 
 func (c *call) writeDispatchError(err error) {
 	c.closeIfUploading()
-	reset, isReset := errors.AsType[http2.StreamError](err)
+	_, isReset := errors.AsType[http2.StreamError](err)
 	switch hasMoved := errors.Is(context.Cause(c.request.Context()), errServiceMoved); {
 	case hasMoved && isGRPC(c.request.Header):
 		c.writeGRPCStatus(codes.Unavailable, errServiceMoved)
 		return
 	case isReset && isGRPC(c.request.Header):
 		// Clients take status 502 for UNAVAILABLE, and may repeat the call.
-		c.writeGRPCStatus(cmp.Or(resetCodes[reset.Code], codes.Internal), fmt.Errorf("the service reset the call with %s", reset.Code))
+		c.writeGRPCStatus(describeStreamFailure(err))
 		return
 	case errors.Is(err, errShed):
 		c.isShed = true

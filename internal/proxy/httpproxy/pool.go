@@ -19,10 +19,10 @@ const (
 
 	// A request that is written while the upstream closes an idle connection fails with an unknown
 	// outcome. defaultIdleLimit is therefore below the idle timeouts of common servers. If an upstream
-	// closes a connection sooner, the pool uses half of that time, and at least minIdleTime, for
-	// observedTimeoutLifetime.
+	// closes a connection sooner, the pool uses half of that time for observedTimeoutLifetime. After a close within
+	// minIdleTimeout, it reuses no connection until one has stayed open for that long.
 	defaultIdleLimit        = time.Second
-	minIdleTime             = 5 * time.Millisecond
+	minIdleTimeout          = 50 * time.Millisecond
 	observedTimeoutLifetime = time.Minute
 	// With many proxies and instances, most pairs have less than one call a second. The pool therefore keeps
 	// its newest connections for longer, and reuses one for half of the longest time that one has stayed open.
@@ -43,11 +43,14 @@ type connectionPool struct {
 	observationExpiry time.Time
 	// longestIdleTime is the longest that a connection has stayed open since the upstream last closed one.
 	longestIdleTime time.Duration
+	// closesAtOnce is set while the upstream seems to close each connection after its response, without "Connection: close".
+	closesAtOnce bool
+	acceptQueue  acceptQueue
 }
 
 type pooledConnection struct {
 	*http1.ClientConnection
-	idleSince time.Time
+	idleSince, busySince time.Time
 }
 
 // sendRequest returns an error that wraps errNotSent if it wrote no byte.
@@ -55,13 +58,13 @@ func (p *connectionPool) sendRequest(request httpmessage.Outbound) (*http.Respon
 	for {
 		connection := p.takeIdleConnection()
 		isNew := connection == nil
-		if isNew {
-			var err error
-			if connection, err = p.openConnection(request.Context()); err != nil {
-				return nil, err
-			}
+		var response *http.Response
+		var err error
+		if !isNew {
+			response, err = connection.SendRequest(request)
+		} else if connection, err = p.openConnection(request.Context()); err == nil {
+			response, err = p.sendFirstRequest(connection, request)
 		}
-		response, err := connection.SendRequest(request)
 		if !errors.Is(err, http1.ErrStale) {
 			return response, err
 		}
@@ -79,7 +82,7 @@ func (p *connectionPool) openConnection(ctx context.Context) (*pooledConnection,
 	if err != nil {
 		return nil, err
 	}
-	connection := &pooledConnection{}
+	connection := &pooledConnection{busySince: getMonotonicTime()}
 	connection.ClientConnection = http1.NewClientConnection(socket, func() { p.releaseConnection(connection) })
 	return connection, nil
 }
@@ -88,12 +91,16 @@ func (p *connectionPool) takeIdleConnection() *pooledConnection {
 	now := getMonotonicTime()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	for p.closesAtOnce && len(p.idle) > 0 && now.Sub(p.idle[0].idleSince) >= minIdleTimeout {
+		p.closeOldestConnectionLocked()
+	}
 	lastIndex := len(p.idle) - 1
-	if lastIndex < 0 || now.Sub(p.idle[lastIndex].idleSince) > p.getIdleLimitLocked(now) {
+	if lastIndex < 0 || p.closesAtOnce || now.Sub(p.idle[lastIndex].idleSince) > p.getIdleLimitLocked(now) {
 		return nil
 	}
 	connection := p.idle[lastIndex]
 	p.idle = slices.Delete(p.idle, lastIndex, lastIndex+1)
+	connection.busySince = now
 	return connection
 }
 
@@ -101,12 +108,12 @@ func (p *connectionPool) takeIdleConnection() *pooledConnection {
 func (p *connectionPool) isFresh(connection *pooledConnection) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return time.Since(connection.idleSince) <= p.getIdleLimitLocked(time.Now())
+	return !p.closesAtOnce && time.Since(connection.idleSince) <= p.getIdleLimitLocked(time.Now())
 }
 
 func (p *connectionPool) getIdleLimitLocked(now time.Time) time.Duration {
 	if now.Before(p.observationExpiry) {
-		return max(p.observedTimeout/2, minIdleTime)
+		return p.observedTimeout / 2
 	}
 	return max(defaultIdleLimit, min(p.longestIdleTime, maxRetentionTime)/2)
 }
@@ -115,21 +122,35 @@ func (p *connectionPool) releaseConnection(connection *pooledConnection) {
 	connection.idleSince = getMonotonicTime()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.acceptQueue.recordBusyTime(connection.idleSince.Sub(connection.busySince))
+	// One idle connection suffices to test closesAtOnce.
+	if p.acceptQueue.dueCloseCount > 0 || p.closesAtOnce && len(p.idle) > 0 {
+		p.acceptQueue.dueCloseCount = max(p.acceptQueue.dueCloseCount-1, 0)
+		_ = connection.Close()
+		return
+	}
 	if len(p.idle) == maxIdleConnectionCount {
-		p.closeIdleConnectionLocked(p.idle[0])
-		p.idle = slices.Delete(p.idle, 0, 1)
+		p.closeOldestConnectionLocked()
 	}
 	p.idle = append(p.idle, connection)
 	p.scheduleSweepLocked()
+}
+
+func (p *connectionPool) closeOldestConnectionLocked() {
+	p.closeIdleConnectionLocked(p.idle[0])
+	p.idle = slices.Delete(p.idle, 0, 1)
 }
 
 // closeIdleConnectionLocked observes the upstream's idle timeout if the upstream has closed first.
 func (p *connectionPool) closeIdleConnectionLocked(connection *pooledConnection) {
 	if connection.IsIdle() {
 		p.longestIdleTime = max(p.longestIdleTime, time.Since(connection.idleSince))
+		p.closesAtOnce = p.closesAtOnce && time.Since(connection.idleSince) < minIdleTimeout
 	} else {
 		p.longestIdleTime = 0
-		if idleTime := time.Since(connection.idleSince) - link.GetTimeSinceLastSegment(connection.Conn); idleTime < 2*defaultIdleLimit {
+		if idleTime := time.Since(connection.idleSince) - link.GetTimeSinceLastSegment(connection.Conn); idleTime < minIdleTimeout {
+			p.closesAtOnce = true
+		} else if idleTime < 2*defaultIdleLimit {
 			p.observedTimeout, p.observationExpiry = idleTime, time.Now().Add(observedTimeoutLifetime)
 		}
 	}

@@ -1,9 +1,11 @@
 package httpproxy_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,12 +15,16 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"siteshift.example/siteshift/internal/transport/link"
 )
 
 func TestRequestAndResponsePassUnchanged(t *testing.T) {
@@ -234,4 +240,46 @@ func TestAResetBeforeTheHeadersOfAGRPCCallIsNotRetryable(t *testing.T) {
 		err := client.Invoke(t.Context(), "/shop.Orders/Place", wrapperspb.String("order"), new(wrapperspb.StringValue))
 		require.Equal(t, codes.Internal, status.Code(err), err)
 	})
+}
+
+// startResettingInstance answers each call with its headers and one empty message, and then resets it with code.
+func startResettingInstance(t *testing.T, code http2.ErrCode) []string {
+	listener := openListener(t)
+	go link.AcceptConnections(listener, func(connection net.Conn) {
+		context.AfterFunc(t.Context(), func() { _ = connection.Close() })
+		go func() {
+			// The first failed read ends the connection, so no other error needs a check.
+			_, _ = io.CopyN(io.Discard, connection, int64(len(http2.ClientPreface)))
+			framer := http2.NewFramer(connection, connection)
+			_ = framer.WriteSettings()
+			for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
+				if streamID := frame.Header().StreamID; frame.Header().Type == http2.FrameHeaders {
+					var block bytes.Buffer
+					encoder := hpack.NewEncoder(&block)
+					_ = encoder.WriteField(hpack.HeaderField{Name: ":status", Value: "200"})
+					_ = encoder.WriteField(hpack.HeaderField{Name: "content-type", Value: "application/grpc", Sensitive: true})
+					_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true})
+					_ = framer.WriteData(streamID, false, make([]byte, 5))
+					_ = framer.WriteRSTStream(streamID, code)
+				}
+			}
+		}()
+	})
+	return []string{listener.Addr().String()}
+}
+
+func TestAResetAfterTheHeadersOfAGRPCCallKeepsItsStatus(t *testing.T) {
+	for resetCode, expected := range map[http2.ErrCode]codes.Code{
+		http2.ErrCodeCancel: codes.Canceled, http2.ErrCodeEnhanceYourCalm: codes.ResourceExhausted, http2.ErrCodeRefusedStream: codes.Unavailable, http2.ErrCodeInternal: codes.Internal,
+	} {
+		f := newFixture(t, startResettingInstance(t, resetCode), startResettingInstance(t, resetCode))
+		client, err := grpc.NewClient("passthrough:///"+f.north.egress.Addr().String(),
+			grpc.WithAuthority("orders"), grpc.WithTransportCredentials(insecure.NewCredentials()))
+		require.NoError(t, err)
+		defer client.Close()
+		f.runAtBothSites(t, func(t *testing.T) {
+			err := client.Invoke(t.Context(), "/shop.Orders/Place", wrapperspb.String("order"), new(wrapperspb.StringValue))
+			require.Equal(t, expected, status.Code(err), err)
+		})
+	}
 }
