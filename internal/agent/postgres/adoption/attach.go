@@ -199,9 +199,18 @@ func (a *Adopter) hasCurrentArguments(id engine.ProcessID) bool {
 		return false
 	}
 	arguments, _ := process.CmdLine()
+	arguments = omitOptionalSetting(arguments)
 	// The arguments that raise limits follow the expected ones.
-	expected := a.Configuration.BuildServerArguments()
+	expected := omitOptionalSetting(a.Configuration.BuildServerArguments())
 	return len(arguments) > len(expected) && slices.Equal(arguments[1:len(expected)+1], expected)
+}
+
+// omitOptionalSetting removes the setting that release 8fd8432b does not pass, and that no standby which streams needs a restart for.
+func omitOptionalSetting(arguments []string) []string {
+	if index := slices.Index(arguments, "wal_receiver_create_temp_slot=off"); index > 0 {
+		return slices.Delete(arguments, index-1, index+1)
+	}
+	return arguments
 }
 
 func (a *Adopter) isOriginalProcess(id engine.ProcessID) bool {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -218,6 +219,7 @@ func (t *Tracker) findBacklogStart(ancestors pgdata.History, segmentSize domain.
 // archive commands fail for a file that the archive already has. It reports whether the archiver has anything to do.
 func (t *Takeover) offerFiles(ctx context.Context, archiver archiverState, now time.Time) (needsArchiver bool, failures error) {
 	tracker := t.tracker
+	needsArchiver, failures = tracker.withdrawPartialSegment(archiver.FailingFile)
 	// Each failure costs the archiver seconds, so a retry by time alone yields to every other file.
 	isIdle := archiver.BacklogSize == 0
 	for name, file := range t.inherited {
@@ -245,6 +247,19 @@ func (t *Takeover) offerFiles(ctx context.Context, archiver archiverState, now t
 		needsArchiver, failures = needsArchiver || isReady || archiver.FailingFile == name, errors.Join(failures, err)
 	}
 	return needsArchiver, failures
+}
+
+// withdrawPartialSegment gives up the partial segment of a promotion if that is failingName. Another promotion from the same
+// timeline may have archived one of that name. No recovery reads it, since the first segment of the next timeline repeats it.
+func (t *Tracker) withdrawPartialSegment(failingName string) (isFailing bool, err error) {
+	if !strings.HasSuffix(failingName, ".partial") {
+		return false, nil
+	}
+	if path := t.getStatusPath(failingName + readySuffix); files.IsPresent(path) {
+		slog.Warn("the archive rejects the partial segment of a promotion, which no recovery needs", "resource", t.Resource, "file", failingName)
+		err = os.Rename(path, t.getStatusPath(failingName+doneSuffix))
+	}
+	return true, err
 }
 
 func (f *inheritedFile) recordFailure(archiver archiverState, now time.Time) {

@@ -138,6 +138,14 @@ func TestARejectedSegmentAfterAnAcceptedOneIsOfferedUntilTheArchiveTakesIt(t *te
 	require.Empty(t, a.takeover.inherited)
 }
 
+func TestARejectedPartialSegmentBlocksNoLaterSegment(t *testing.T) {
+	a := newFakeArchiver(t, nil, secondSegment)
+	a.rejected = []string{firstSegment + ".partial"}
+	require.NoError(t, a.takeover.tracker.markReady(a.rejected[0]))
+	a.runRounds(2)
+	require.Equal(t, map[string]string{secondSegment: secondSegment}, a.archived)
+}
+
 func TestOnlyEqualContentInTheArchiveConfirmsARejectedFile(t *testing.T) {
 	a := newFakeArchiver(t, map[string]string{firstSegment: firstSegment, secondSegment: "truncated"}, firstSegment, secondSegment)
 	a.runRounds(300)

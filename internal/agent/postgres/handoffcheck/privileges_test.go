@@ -48,4 +48,9 @@ func TestTheDefaultsOfADatabaseDoNotApplyToTheAgent(t *testing.T) {
 	var timeoutSum int
 	require.NoError(t, c.Pool.QueryRow(t.Context(), query).Scan(&user, &timeoutSum))
 	require.Equal(t, []any{c.Resource.AdminUser, 0}, []any{user, timeoutSum})
+
+	execute("ALTER DATABASE postgres SET exit_on_error = on")
+	c.Pool.Reset()
+	_, err := c.Pool.Exec(t.Context(), "SELECT 1 / 0")
+	require.ErrorContains(t, err, "ERROR: division by zero")
 }

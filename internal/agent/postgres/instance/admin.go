@@ -35,6 +35,7 @@ var adminSettings = map[string]string{
 	"default_transaction_isolation":       "read committed",
 	"standard_conforming_strings":         "on",
 	"quote_all_identifiers":               "off",
+	"exit_on_error":                       "off",
 	"role":                                "none",
 	"lock_timeout":                        "0",
 	"idle_in_transaction_session_timeout": "0",

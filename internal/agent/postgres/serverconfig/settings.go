@@ -72,13 +72,14 @@ func (c *Configuration) BuildSettings() map[string]string {
 		"hot_standby":         "on",
 		"primary_conninfo": c.BuildConnectionString(instance.StreamTunnelPort,
 			"replication") + " application_name=" + cmp.Or(c.Replica.StandbyName, c.Agent.Name),
-		"primary_slot_name":            "",
-		"recovery_min_apply_delay":     "0",
-		"recovery_target_timeline":     "latest",
-		"wal_retrieve_retry_interval":  "5ms",
-		"wal_receiver_status_interval": "1s",
-		"wal_receiver_timeout":         "5s",
-		"wal_sender_timeout":           "10s",
+		"primary_slot_name":             "",
+		"wal_receiver_create_temp_slot": "off",
+		"recovery_min_apply_delay":      "0",
+		"recovery_target_timeline":      "latest",
+		"wal_retrieve_retry_interval":   "5ms",
+		"wal_receiver_status_interval":  "1s",
+		"wal_receiver_timeout":          "5s",
+		"wal_sender_timeout":            "10s",
 	})
 	for _, name := range RestoreSettingNames {
 		settings[name] = ""

@@ -12,6 +12,13 @@ import (
 	"siteshift.example/siteshift/internal/agent/postgres/pgdata"
 )
 
+func TestNoStandbyStreamsThroughATemporarySlot(t *testing.T) {
+	c := &Configuration{Instance: instancetest.NewStopped(t.TempDir())}
+	c.Management, c.Process = &engine.ManagementFile{}, engine.NewProcess(c.DataDirectory, "", nil)
+	c.Resource.Settings = map[string]string{"wal_receiver_create_temp_slot": "on"}
+	require.Contains(t, c.BuildServerArguments(), "wal_receiver_create_temp_slot=off")
+}
+
 func TestNoSegmentIsRecycledWhileABacklogLinksToIt(t *testing.T) {
 	c := &Configuration{Instance: instancetest.NewStopped(t.TempDir())}
 	c.Management, c.Process = &engine.ManagementFile{}, engine.NewProcess(c.DataDirectory, "", nil)

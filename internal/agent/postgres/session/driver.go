@@ -53,6 +53,8 @@ type Driver struct {
 	logins sync.Map
 	// connectingLogins maps each *Session that waits for defaultReads to its login.
 	connectingLogins sync.Map
+	// movedProcesses maps each *Session that has logged in elsewhere to its movedProcess.
+	movedProcesses sync.Map
 }
 
 var _ interface {

@@ -41,6 +41,9 @@ func (s *Session) ScanRequest(input []byte) (consumedCount int, output []byte, e
 		s.pipeline.isBusy = !wasIdle
 		return 0, nil, err
 	}
+	if translated := s.translateSignal(part); translated != nil {
+		return consumedCount, slices.Concat(output, translated), nil
+	}
 	suffix := s.describeParsedStatement()
 	if output == nil && suffix == nil {
 		return consumedCount, input[:consumedCount], nil

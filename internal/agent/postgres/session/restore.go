@@ -141,6 +141,7 @@ func (s *Session) attachServer() {
 	s.usage = s.catalog.NewUsage()
 	if s.IsLoggedIn() {
 		s.usage.MarkRestored()
+		s.registerMovedProcess()
 	}
 	s.hasLeftSequenceValues = s.IsLoggedIn() && !s.state.Effects.HasNoSequenceValues
 }
