@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -31,20 +32,15 @@ const (
 // Resolver looks up the instances of one site.
 type Resolver struct {
 	site domain.Site
-	dns  *net.Resolver
+	dial dialFunc
 }
 
 // NewResolver returns a resolver that asks the DNS server at serverAddress, or those of the host if
 // that is empty.
 func NewResolver(site domain.Site, serverAddress string) *Resolver {
-	// Without StrictErrors, a lost A answer beside an empty AAAA answer would count as no instance.
-	resolver := &net.Resolver{PreferGo: true, StrictErrors: true}
-	if serverAddress != "" {
-		resolver.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, network, serverAddress)
-		}
-	}
-	return &Resolver{site: site, dns: resolver}
+	return &Resolver{site: site, dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, cmp.Or(serverAddress, address))
+	}}
 }
 
 // FindChanges looks up services, and returns the entries of those whose lookup differs from catalog's.
@@ -80,9 +76,9 @@ func (r *Resolver) resolveNames(ctx context.Context, services []inventory.Servic
 			running.Go(func() {
 				defer releaseSlot()
 				defer time.AfterFunc(maxSlotDuration, releaseSlot).Stop()
-				ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-				defer cancel()
-				result.addresses, result.err = r.resolveName(ctx, name)
+				result.addresses, result.err = runHedgedLookup(ctx, func(ctx context.Context, current attempt) ([]string, error) {
+					return r.resolveName(ctx, current, name)
+				})
 			})
 		}
 	}
@@ -109,12 +105,13 @@ func (r *Resolver) buildLookup(service inventory.Service, resolutions map[string
 }
 
 // resolveName uses the SRV records of the best priority, and ignores their weights.
-func (r *Resolver) resolveName(ctx context.Context, name string) ([]string, error) {
+func (r *Resolver) resolveName(ctx context.Context, current attempt, name string) ([]string, error) {
+	dns := current.newDNSResolver(r.dial)
 	if !inventory.IsSRVName(name) {
 		host, port, _ := net.SplitHostPort(name)
-		return r.resolveHost(ctx, host, port)
+		return current.resolveHost(ctx, dns, host, port)
 	}
-	_, records, err := r.dns.LookupSRV(ctx, "", "", name)
+	_, records, err := dns.LookupSRV(ctx, "", "", name)
 	if err != nil {
 		return nil, ignoreNotFound(err)
 	}
@@ -124,7 +121,7 @@ func (r *Resolver) resolveName(ctx context.Context, name string) ([]string, erro
 	for index, record := range records {
 		if record.Priority == records[0].Priority {
 			running.Go(func() (err error) {
-				resolved[index], err = r.resolveHost(ctx, record.Target, strconv.Itoa(int(record.Port)))
+				resolved[index], err = current.resolveHost(ctx, dns, record.Target, strconv.Itoa(int(record.Port)))
 				return err
 			})
 		}
@@ -133,8 +130,15 @@ func (r *Resolver) resolveName(ctx context.Context, name string) ([]string, erro
 	return slices.Concat(resolved...), err
 }
 
-func (r *Resolver) resolveHost(ctx context.Context, host, port string) (addresses []string, _ error) {
-	ips, err := r.dns.LookupHost(ctx, host)
+func (a attempt) resolveHost(ctx context.Context, dns *net.Resolver, host, port string) (addresses []string, _ error) {
+	if a.isIPv4Only {
+		ips, err := dns.LookupIP(ctx, "ip4", host)
+		for _, ip := range ips {
+			addresses = append(addresses, net.JoinHostPort(ip.String(), port))
+		}
+		return addresses, err // Without the AAAA answer, a name that is not found may still have instances.
+	}
+	ips, err := dns.LookupHost(ctx, host)
 	for _, ip := range ips {
 		addresses = append(addresses, net.JoinHostPort(ip, port))
 	}
