@@ -13,7 +13,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/control/client"
-	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/planner"
 )
 
 // maxPlanFileSize is the largest plan file in bytes, the planner's explanations included.
@@ -25,17 +25,17 @@ func newApplyCommand(output *printer) *cobra.Command {
 		Short: "Check a plan against the inventory and make it the current plan",
 		Args:  cobra.ExactArgs(1),
 		RunE: output.bindClientAction(func(ctx context.Context, controls *client.Client, arguments []string) (report, error) {
-			plan, err := readPlanFile[domain.Plan](arguments[0], false)
+			plan, err := readPlanFile(arguments[0])
 			if err != nil {
 				return nil, err
 			}
-			return output.runOperatorCommand(ctx, controls, api.Command{Kind: api.CommandApply, Plan: plan})
+			return output.runOperatorCommand(ctx, controls, api.Command{Kind: api.CommandApply, Plan: &plan.Plan})
 		}),
 	}
 }
 
-// readPlanFile ignores the fields that P lacks, such as those with which the planner explains its plan, unless isStrict is set.
-func readPlanFile[P any](path string, isStrict bool) (*P, error) {
+// readPlanFile refuses a key that the planner does not write.
+func readPlanFile(path string) (*planner.Plan, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -50,13 +50,13 @@ func readPlanFile[P any](path string, isStrict bool) (*P, error) {
 	case !utf8.Valid(content):
 		return nil, fmt.Errorf("%s: the file is compressed or not UTF-8, expected a plan in JSON", path)
 	}
-	var plan P
+	var plan planner.Plan
 	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
 	// Unlike a Decoder, Unmarshal refuses what follows the first value.
-	if err = json.Unmarshal(content, &plan); err == nil && isStrict {
+	if err = json.Unmarshal(content, &plan); err == nil {
 		decoder := json.NewDecoder(bytes.NewReader(content))
 		decoder.DisallowUnknownFields()
-		err = decoder.Decode(new(P))
+		err = decoder.Decode(new(planner.Plan))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: expected a plan in JSON: %w", path, err)

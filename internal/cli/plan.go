@@ -136,7 +136,7 @@ func writeOutputFile(path string, content []byte) error {
 
 // readReviewedPlan reads a plan file with its explanations.
 func readReviewedPlan(path string) (*planner.Plan, error) {
-	plan, err := readPlanFile[planner.Plan](path, true)
+	plan, err := readPlanFile(path)
 	switch {
 	case err != nil:
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,7 +40,9 @@ func TestCommandsFollowTheExitCodeContract(t *testing.T) {
 		c.inv.Controls[0].API.Address, c.inv.Controls[1].API.Address)
 	t.Setenv("SITESHIFT_CONFIG", writeFile(t, directory, "client.yaml", config))
 
-	plan := "\uFEFF{\"summary\": {},\r\n\"batches\": [{\"name\": \"first\", \"members\": [\"checkout\", \"orders\"], \"cost\": 1}, {\"name\": \"second\", \"members\": [\"users\"]}]}\r\n"
+	plan := "\uFEFF{\"seed\": 1,\r\n\"batches\": [{\"name\": \"first\", \"members\": [\"checkout\", \"orders\"]}, {\"name\": \"second\", \"members\": [\"users\"]}]}\r\n"
+	misspelled := strings.Replace(plan, `"seed": 1`, `"afinity": []`, 1)
+	require.Contains(t, runJSONCommand(t, 1, "apply", writeFile(t, directory, "typo.json", misspelled))["error"], `unknown field "afinity"`)
 	runJSONCommand(t, 0, "apply", writeFile(t, directory, "plan.json", plan))
 	require.Contains(t, runJSONCommand(t, 1, "apply", writeFile(t, directory, "plan.json.gz", "\x1f\x8b"))["error"], "compressed")
 	require.Equal(t, "batch \"shop\" is not in the plan; `siteshift status --all` lists the names", runJSONCommand(t, 1, "batch", "rollback", "shop")["error"])
