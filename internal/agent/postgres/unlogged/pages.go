@@ -20,18 +20,37 @@ const beginQuery = `BEGIN; SET LOCAL lock_timeout = 200; SET LOCAL deadlock_time
 	SET LOCAL idle_in_transaction_session_timeout = 0; SET LOCAL jit = off; SET LOCAL bytea_output = hex;
 	CREATE FUNCTION pg_temp.read_page(text, int8) RETURNS bytea STRICT LANGUAGE c AS '$libdir/pageinspect', 'get_raw_page_1_9';
 	CREATE FUNCTION pg_temp.compute_checksum(bytea, int8) RETURNS int2 STRICT LANGUAGE c AS '$libdir/pageinspect', 'page_checksum_1_9';
-	CREATE FUNCTION pg_temp.hash_page(bytea, int8) RETURNS int8 STRICT LANGUAGE internal AS 'hashvarlenaextended';
-	SAVEPOINT created`
+	CREATE FUNCTION pg_temp.hash_page(bytea, int8) RETURNS int8 STRICT LANGUAGE internal AS 'hashvarlenaextended'`
 
-func (s *Server) beginTransaction(ctx context.Context, database string) (*pgx.Conn, error) {
-	connection, err := s.ConnectDatabase(ctx, database)
-	if err != nil {
-		return nil, err
+// beginTransactions runs beginQuery on each connection of d that has no transaction, and opens the missing ones.
+func (s *Server) beginTransactions(ctx context.Context, d *database) error {
+	for len(d.connections) < d.connectionCount {
+		connection, err := s.ConnectDatabase(ctx, d.name)
+		if err != nil {
+			return err
+		}
+		d.connections = append(d.connections, connection)
 	}
-	if _, err := connection.Exec(ctx, beginQuery); err != nil {
-		return nil, errors.Join(err, connection.Close(ctx))
+	var queries errgroup.Group
+	for _, connection := range d.connections {
+		if connection.PgConn().TxStatus() == 'I' {
+			queries.Go(func() error {
+				_, err := connection.Exec(ctx, beginQuery)
+				return err
+			})
+		}
 	}
-	return connection, nil
+	return queries.Wait()
+}
+
+// endTransactions follows each pass with writes flowing. CREATE INDEX CONCURRENTLY and the creation of a logical slot wait
+// for an open transaction, and the handoff would wait for them.
+func (d *database) endTransactions(ctx context.Context) (failures error) {
+	for _, connection := range d.connections {
+		_, err := connection.Exec(ctx, "ROLLBACK")
+		failures = errors.Join(failures, err)
+	}
+	return failures
 }
 
 // lockRelations returns the relations, whose pages then change only by what a reader does to a single page.

@@ -98,17 +98,13 @@ func (t *Transfer) SendChanges(ctx context.Context, send Sender, isFinal bool) e
 	}
 	t.comparisonDuration, t.changedBlockCount = 0, 0
 	for _, database := range t.databases {
-		for len(database.connections) < database.connectionCount {
-			connection, err := t.server.beginTransaction(ctx, database.name)
-			if err != nil {
-				return fmt.Errorf("read the unlogged relations of database %q: %w", database.name, err)
-			}
-			database.connections = append(database.connections, connection)
+		if err := t.server.beginTransactions(ctx, database); err != nil {
+			return fmt.Errorf("read the unlogged relations of database %q: %w", database.name, err)
 		}
 		err := t.sendDatabaseLocked(ctx, send, database.connections, isFinal)
-		if _, isFromServer := errors.AsType[*pgconn.PgError](err); isFromServer && !isFinal {
-			// A relation was locked, truncated or dropped. A later call sends the rest.
-			err = database.resumeTransactions(ctx)
+		// The server fails if a relation was locked, truncated or dropped. A later call sends the rest.
+		if _, isFromServer := errors.AsType[*pgconn.PgError](err); !isFinal && (err == nil || isFromServer) {
+			err = database.endTransactions(ctx)
 		}
 		if err != nil {
 			return fmt.Errorf("transfer the unlogged relations of database %q: %w", database.name, err)
@@ -121,14 +117,6 @@ func (t *Transfer) SendChanges(ctx context.Context, send Sender, isFinal bool) e
 		}
 	}
 	return t.sendNextLocked(ctx, send)
-}
-
-func (d *database) resumeTransactions(ctx context.Context) (failures error) {
-	for _, connection := range d.connections {
-		_, err := connection.Exec(ctx, "ROLLBACK TO created")
-		failures = errors.Join(failures, err)
-	}
-	return failures
 }
 
 func (t *Transfer) sendDatabaseLocked(ctx context.Context, send Sender, connections []*pgx.Conn, isFinal bool) error {

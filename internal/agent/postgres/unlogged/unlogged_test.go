@@ -160,6 +160,24 @@ func TestACatchUpLeavesTheHoldOnlyTheChangesOfAShortPass(t *testing.T) {
 	require.LessOrEqual(t, finalBlockCount, blocksPerMessage)
 }
 
+func TestNoStatementWaitsForATransferBetweenItsPasses(t *testing.T) {
+	t.Parallel()
+	postgres := testserver.StartPostgres(t, "autovacuum=off", "wal_level=logical")
+	source := newTestServer(t, postgres)
+	// The last portal of the extended protocol keeps its snapshot until the transaction ends.
+	source.ConnectDatabase = func(ctx context.Context, _ string) (*pgx.Conn, error) { return pgx.Connect(ctx, postgres.SocketURL) }
+	source.executeSQL("CREATE UNLOGGED TABLE carts AS SELECT 1 AS id", "CREATE TABLE orders (id int)", "SET lock_timeout = 1")
+	transfer, sentCount := source.planTransfer(), 0
+	send := func(_ context.Context, message *api.UnloggedPages) error {
+		sentCount += len(message.Files[0].Blocks)
+		return nil
+	}
+	require.NoError(t, transfer.CatchUp(t.Context(), send))
+	source.executeSQL("CREATE INDEX CONCURRENTLY ON orders (id)", "SELECT pg_create_logical_replication_slot('changes', 'pgoutput')", "DELETE FROM carts")
+	require.NoError(t, transfer.SendChanges(t.Context(), send, true))
+	require.Equal(t, 2, sentCount)
+}
+
 func TestARestartedAgentInstallsOnlyIntactFilesAtTheSealedPosition(t *testing.T) {
 	sealed := domain.Position{Timeline: 1, LSN: 2}
 	keepFile := func(string) error { return nil }
