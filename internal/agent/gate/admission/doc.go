@@ -11,7 +11,7 @@
 // The caller serializes all calls, and calls Tick every TickInterval for as long as NeedsTicks.
 //
 // For PostgreSQL, the base limit is 16 requests for each core, or a quarter of that if they only compute. A
-// request stops counting after 250 ms. Of those that still compute then, about four run for each core. A transaction that waits
+// request stops counting after 250 ms. Of those that still compute then, about four run for each core. From eight of them for each core, a request counts for 2 s. A transaction that waits
 // for its turn among them is refused only if queue_timeout is set. That wait does not count toward the timeout of a hold. The lead of a quick session
 // is at most 0.5 s. A Redis gets 64 commands, not counting blocking ones, or as many as it answers in 20 ms. After a hold, the
 // same limit applies until it is no longer reached, or for a minute, and delays no request beyond 2 s.

@@ -12,6 +12,10 @@ const (
 	minLimitRatio = 8
 	// An expensive request of longRunDuration only lowers the number that may run beside it, so that no report blocks the others.
 	longRunDuration = 5 * time.Second
+	// From congestionRatio times Policy.BaseLimit expensive requests, the others count for congestedSlowRatio times Policy.SlowDuration.
+	// The least limit would otherwise start more than the server finishes, until the agent had too little processor time for its leases.
+	congestionRatio    = 0.5
+	congestedSlowRatio = 8
 )
 
 // expensiveRequests limits the requests that still need a processor after Policy.SlowDuration. A request is known to be one only
@@ -38,6 +42,22 @@ func (e *expensiveRequests) countFreeSlots(baseLimit int) int {
 		return limit
 	}
 	return max(1, limit*limit/(limit+e.longRunCount)) - max(0, len(e.counted)-e.longRunCount)
+}
+
+// countExcess returns by how much the expensive requests lower baseLimit. Long ones do so once they exceed it themselves.
+func (e *expensiveRequests) countExcess(baseLimit int) int {
+	if e.hasIdleCores {
+		return 0
+	}
+	return max(-e.countFreeSlots(baseLimit), len(e.counted)-baseLimit)
+}
+
+// getSlowDuration returns the age at which a running request stops counting.
+func (q *Queue) getSlowDuration() time.Duration {
+	if !q.expensive.hasIdleCores && float64(len(q.expensive.counted)) >= congestionRatio*float64(q.policy.BaseLimit) {
+		return congestedSlowRatio * q.policy.SlowDuration
+	}
+	return q.policy.SlowDuration
 }
 
 func (e *expensiveRequests) setCounted(t *Ticket, isCounted bool) {

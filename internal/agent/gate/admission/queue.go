@@ -179,8 +179,8 @@ func (q *Queue) insertWaiting(t *Ticket) (index int) {
 // getLimit returns the number of requests that may run and are not slow.
 func (q *Queue) getLimit() int {
 	if len(q.expensive.counted) > 0 {
-		if freeCount := q.expensive.countFreeSlots(q.policy.BaseLimit); freeCount < 0 {
-			return max(1, q.policy.BaseLimit/minLimitRatio, min(q.limit.getValue(), q.policy.BaseLimit+freeCount), int(q.limit.quickCount))
+		if excessCount := q.expensive.countExcess(q.policy.BaseLimit); excessCount > 0 {
+			return max(1, q.policy.BaseLimit/minLimitRatio, min(q.limit.getValue(), q.policy.BaseLimit-excessCount), int(q.limit.quickCount))
 		}
 	}
 	return q.limit.getValue()
@@ -262,12 +262,15 @@ func (q *Queue) Tick(now time.Time) {
 	if len(q.waiting) > 0 || len(q.running) >= q.policy.BaseLimit || q.expensive.countFreeSlots(q.policy.BaseLimit) <= 0 {
 		q.fullAt = now
 	}
+	slowDuration := q.getSlowDuration()
 	for _, t := range slices.Backward(q.running) {
-		if now.Sub(t.startedAt) >= q.policy.SlowDuration {
+		if now.Sub(t.startedAt) >= slowDuration {
 			q.removeRunning(t)
 			t.state = stateSlow
 			if now.Sub(q.recoveringSince) >= coldCacheDuration {
+				// It counts as expensive until ObserveComputing, so that a burst of such requests is not followed by a second one.
 				q.expensive.suspects = append(q.expensive.suspects, t)
+				q.expensive.setCounted(t, true)
 			}
 			q.overload.current.slowCount++
 		}

@@ -2,8 +2,10 @@ package admission
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"testing"
 	"time"
@@ -321,4 +323,33 @@ func TestRequestsThatOnlyComputeGetAQuarterOfTheLimitWithoutLossOfGoodput(t *tes
 	s.run(capacity/2, 10*time.Second)
 	require.LessOrEqual(t, s.maxRunningCount, testPolicy.BaseLimit/expensiveRatio)
 	require.Greater(t, s.answeredCount, 10*capacity/4*98/100)
+}
+
+func TestAFirstBurstOfExpensiveQueriesLeavesTheAgentAShareOfItsCore(t *testing.T) {
+	policy := Policy{BaseLimit: 16, SlowDuration: testPolicy.SlowDuration, IsParallel: true}
+	for _, work := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond} {
+		f := newQueueFixture(policy)
+		remainingWork, maxRunningCount := map[*Ticket]time.Duration{}, 0
+		for range 200 {
+			ticket := f.createTicket()
+			remainingWork[ticket] = work
+			f.Admit(ticket, Request{ArrivedAt: f.now}, f.now)
+		}
+		for startedAt := f.now; len(remainingWork) > 0; {
+			require.Less(t, f.now.Sub(startedAt), 210*work, "the core has been idle")
+			running := slices.DeleteFunc(slices.Collect(maps.Keys(remainingWork)), func(ticket *Ticket) bool { return ticket.state == stateWaiting })
+			f.now, maxRunningCount = f.now.Add(TickInterval), max(maxRunningCount, len(running))
+			for _, ticket := range running {
+				if remainingWork[ticket] -= TickInterval / time.Duration(len(running)); remainingWork[ticket] <= 0 {
+					delete(remainingWork, ticket)
+					f.Finish(ticket, f.now)
+				}
+			}
+			f.Tick(f.now)
+			for _, suspect := range f.TakeSuspects() {
+				f.ObserveComputing(suspect, true, f.now)
+			}
+		}
+		require.LessOrEqual(t, maxRunningCount, 2*policy.BaseLimit, work)
+	}
 }
