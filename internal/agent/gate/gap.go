@@ -25,6 +25,16 @@ const (
 var ErrLongTransaction = errors.New("a long transaction is still open; " +
 	"end it, run it on a read replica, raise --transaction-timeout, or add --terminate-sessions")
 
+// overlapError is an ErrLongTransaction for which no single transaction is the cause.
+type overlapError struct{}
+
+func (overlapError) Is(target error) bool { return target == ErrLongTransaction }
+
+func (overlapError) Error() string {
+	return fmt.Sprintf("transactions of over %s overlap without a gap; if they wait for locks or for the server, lower its load, "+
+		"and otherwise pause them or add --terminate-sessions", blockingDuration)
+}
+
 // quiescenceState is the part of a durationTracker that finds or makes a time without long transactions.
 type quiescenceState struct {
 	histories map[historyKey]history
@@ -147,6 +157,9 @@ func (g *Gate) AwaitGap(ctx context.Context) error {
 	if err != nil && tracker.hasDeferred() {
 		return fmt.Errorf("long transactions left no gap, although new ones waited for %s; stop them, or add --terminate-sessions",
 			g.GetDeferral().Round(100*time.Millisecond))
+	}
+	if err != nil && len(tracker.listOpenSince(startedAt)) == 0 {
+		return overlapError{}
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,10 +64,39 @@ func TestATransactionOfUnknownDurationIsAwaitedAndNamed(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), observationTime)
 	defer cancel()
 	require.ErrorIs(t, source.AwaitOpenTransactions(ctx, t.Context()), gate.ErrLongTransaction)
-	require.ErrorIs(t, source.AwaitGap(ctx), gate.ErrLongTransaction)
+	require.Equal(t, gate.ErrLongTransaction, source.AwaitGap(ctx))
 	require.Len(t, source.EndHandoff(false), 1)
 	gap := runAsync(func() error { return source.AwaitGap(t.Context()) })
 	require.NoError(t, errors.Join(f.execute(dump, "COMMIT"), <-gap))
+}
+
+// observedContext calls onWait whenever a caller waits for it.
+type observedContext struct {
+	context.Context
+	onWait func()
+}
+
+func (c observedContext) Done() <-chan struct{} {
+	c.onWait()
+	return c.Context.Done()
+}
+
+func TestNoSingleTransactionIsBlamedForThoseThatOverlap(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	source, first, second := f.getPrimary(), f.connect(), f.connect()
+	source.BeginHandoff(true)
+	require.NoError(t, source.AwaitOpenTransactions(t.Context(), t.Context()))
+	source.LimitDeferral(0)
+	require.NoError(t, f.execute(first, "BEGIN; SELECT"))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	err := source.AwaitGap(observedContext{ctx, sync.OnceFunc(func() {
+		require.NoError(t, errors.Join(f.execute(second, "BEGIN; SELECT pg_sleep(0.25)"), f.execute(first, "COMMIT"), f.execute(first, "SELECT")))
+		cancel()
+	})})
+	require.ErrorIs(t, err, gate.ErrLongTransaction)
+	require.ErrorContains(t, err, "overlap without a gap")
 }
 
 func TestAPipelineThatIsNeverEmptyIsNoLongTransaction(t *testing.T) {
