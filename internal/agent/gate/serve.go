@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync"
 	"time"
 
 	"siteshift.example/siteshift/internal/identity"
@@ -42,6 +43,8 @@ type dispatcher struct {
 	findGate func(resource string) *Gate
 	// The end of listening refuses new streams too.
 	listening context.Context
+	// connections maps a gatewire.Hello.ConnectionID to its *proxyConnection.
+	connections sync.Map
 }
 
 // serveProxy takes the shared connection of which proxy is a stream, or nil.
@@ -73,6 +76,12 @@ func (d *dispatcher) serveHello(ctx context.Context, proxy net.Conn, shared *pro
 		return fmt.Errorf("this agent has no replica of resource %q", hello.Resource)
 	case d.listening.Err() != nil:
 		return errors.New("this agent has stopped listening")
+	case hello.Purpose == gatewire.PurposeAbort:
+		// A connection that still works delivers its closes, and the requests before them.
+		if ended, found := d.connections.Load(hello.ConnectionID); found && ended.(*proxyConnection).isStale() {
+			ended.(*proxyConnection).multiplexer.Abort()
+		}
+		return nil
 	case hello.Purpose != gatewire.PurposeMultiplex || shared != nil:
 		return gate.serveConnection(ctx, proxy, shared, hello)
 	}
@@ -85,6 +94,10 @@ func (d *dispatcher) serveHello(ctx context.Context, proxy net.Conn, shared *pro
 	}
 	shared = &proxyConnection{site: link.GetPeer(proxy).Site, multiplexer: eventloop.NewMultiplexer(proxy)}
 	shared.confirmedAt.Store(new(time.Now()))
+	if hello.ConnectionID != "" {
+		d.connections.Store(hello.ConnectionID, shared)
+		defer d.connections.Delete(hello.ConnectionID)
+	}
 	_ = gatewire.WriteFrame(proxy, gatewire.FrameReply, gatewire.FeatureCloseChecks, nil)
 	err := shared.multiplexer.Serve(func(stream *eventloop.Conn) { d.serveProxy(ctx, stream, shared) })
 	slog.Debug("shared connection ended", "address", proxy.RemoteAddr(), "reason", err)

@@ -147,9 +147,32 @@ func TestSessionsOfAFailedPathEndAlthoughTheirProxyHasAnother(t *testing.T) {
 	require.Error(t, err)
 	require.NoError(t, ctx.Err(), "the idle session hangs")
 
+	f.connect()
+	require.Eventually(t, func() bool { return f.getPrimary().CountSessions() == 1 }, testTimeout, time.Millisecond, "the gate keeps the idle session")
+
 	restorePath()
-	require.Eventually(t, func() bool { return f.getPrimary().CountSessions() == 0 }, testTimeout, time.Millisecond)
 	require.Equal(t, "1", f.queryText(f.connect(), "SELECT total::text FROM counter"))
+}
+
+func TestASessionThatItsClientClosesOnAFailedPathReleasesItsLock(t *testing.T) {
+	t.Parallel()
+	f := startPostgresFixture(t, testserver.StartPostgres(t))
+	holder := f.connect("SELECT pg_advisory_lock(1)")
+	failedPath := &f.path.Swap(new(networkPath)).cut
+	failedPath.Lock()
+	defer failedPath.Unlock()
+	require.NoError(t, holder.Close(t.Context()))
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		connection, err := pgx.Connect(ctx, f.getURL(f.server.User, f.server.Password))
+		if err != nil {
+			return false
+		}
+		defer connection.Close(ctx)
+		var isLocked bool
+		return connection.QueryRow(ctx, "SELECT pg_try_advisory_lock(1)").Scan(&isLocked) == nil && isLocked
+	}, testTimeout, 100*time.Millisecond)
 }
 
 func TestATransactionContinuesWhileHeartbeatsWaitBehindDataOnASlowPath(t *testing.T) {

@@ -60,6 +60,8 @@ type Hello struct {
 	Resource string  `json:"resource"`
 	// RelayID identifies the proxy's listener for as long as it runs.
 	RelayID string `json:"relay_id,omitempty"`
+	// ConnectionID identifies a shared connection, in PurposeMultiplex and PurposeAbort. Release 8fd8432b sends none.
+	ConnectionID string `json:"connection_id,omitempty"`
 	// Route is the route that the proxy followed. The gate admits the session only in Route.Epoch.
 	Route     domain.Route `json:"route"`
 	CancelKey []byte       `json:"cancel_key,omitempty"`

@@ -6,6 +6,10 @@ import "time"
 // sessions at a gate, it echoes one byte from the gate each HeartbeatInterval.
 const PurposeHeartbeat Purpose = "heartbeat"
 
+// PurposeAbort says that the proxy has no session left on the shared connection Hello.ConnectionID, whose path may have lost
+// the closes. It has no answer.
+const PurposeAbort Purpose = "abort"
+
 const (
 	// HeartbeatInterval separates the heartbeats of one relay.
 	HeartbeatInterval = 250 * time.Millisecond

@@ -43,7 +43,7 @@ func (r *Relay) discoverRoute() {
 
 func (q *routeQuerier) queryRouteLocked(gate *gateClient) (err error) {
 	if q.multiplexer == nil || !q.idleTimer.Stop() {
-		q.multiplexer, _, err = gate.startMultiplexer()
+		q.multiplexer, _, err = gate.startMultiplexer("")
 	}
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -40,10 +41,13 @@ type gateClient struct {
 	current      *sharedConnection
 	sessionCount int
 	usedAt       time.Time
+	// endedIDs are the connections that have ended while they were silent, until reportEndedConnections.
+	endedIDs []string
 }
 
 // sharedConnection is one attempt to connect to a gate.
 type sharedConnection struct {
+	id string
 	// dialed is closed once multiplexer or err is set.
 	dialed         chan struct{}
 	multiplexer    *eventloop.Multiplexer
@@ -59,7 +63,7 @@ func (g *gateClient) prepareConnection() *sharedConnection {
 	defer g.mutex.Unlock()
 	g.usedAt = time.Now()
 	if g.current == nil {
-		created := &sharedConnection{dialed: make(chan struct{})}
+		created := &sharedConnection{id: rand.Text(), dialed: make(chan struct{})}
 		g.current = created
 		g.relay.background.Go(func() { g.maintainConnection(created) })
 	}
@@ -106,7 +110,7 @@ func (g *gateClient) dialGate(ctx context.Context) (net.Conn, error) {
 // whose heartbeat is overdue. Open sessions keep that one while it may recover.
 func (g *gateClient) maintainConnection(shared *sharedConnection) {
 	nextAttempt := time.Now().Add(gatewire.HeartbeatInterval)
-	shared.multiplexer, shared.hasCloseChecks, shared.err = g.startMultiplexer()
+	shared.multiplexer, shared.hasCloseChecks, shared.err = g.startMultiplexer(shared.id)
 	shared.lastReceivedAt.Store(new(time.Now()))
 	close(shared.dialed)
 	retire := sync.OnceFunc(func() {
@@ -126,7 +130,7 @@ func (g *gateClient) maintainConnection(shared *sharedConnection) {
 	retire()
 }
 
-func (g *gateClient) startMultiplexer() (_ *eventloop.Multiplexer, hasCloseChecks bool, err error) {
+func (g *gateClient) startMultiplexer(connectionID string) (_ *eventloop.Multiplexer, hasCloseChecks bool, err error) {
 	r := g.relay
 	gate, err := g.dialGate(r.ctx)
 	if err != nil {
@@ -134,7 +138,7 @@ func (g *gateClient) startMultiplexer() (_ *eventloop.Multiplexer, hasCloseCheck
 	}
 	var answer gatewire.Frame
 	_ = gate.SetDeadline(time.Now().Add(queryTimeout + r.LatencyAllowance))
-	err = gatewire.WriteHello(gate, gatewire.Hello{Purpose: gatewire.PurposeMultiplex, Resource: r.Resource}, nil)
+	err = gatewire.WriteHello(gate, gatewire.Hello{Purpose: gatewire.PurposeMultiplex, Resource: r.Resource, ConnectionID: connectionID}, nil)
 	if err == nil {
 		answer, err = gatewire.ReadFrame(gate)
 	}
@@ -170,6 +174,7 @@ func (g *gateClient) echoHeartbeats(shared *sharedConnection, retire func()) {
 		outage := outageTracker{receiveCount: shared.multiplexer.GetReceiveCount()}
 		for err = os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded); {
 			if isRetired && shared.multiplexer.CountStreams() <= 1 {
+				g.recordEndedConnection(shared.id)
 				return
 			}
 			_ = gate.SetReadDeadline(time.Now().Add(echoTimeout + r.LatencyAllowance))
@@ -182,6 +187,7 @@ func (g *gateClient) echoHeartbeats(shared *sharedConnection, retire func()) {
 				slog.Warn("closing the sessions of a silent connection to a gate that answers on another", "resource", r.Resource,
 					"address", shared.multiplexer.GetRemoteAddress())
 				shared.multiplexer.Abort()
+				g.recordEndedConnection(shared.id)
 				return
 			}
 		}
@@ -189,6 +195,9 @@ func (g *gateClient) echoHeartbeats(shared *sharedConnection, retire func()) {
 			return
 		}
 		shared.lastReceivedAt.Store(new(time.Now()))
+		if !isRetired {
+			g.reportEndedConnections(shared.multiplexer)
+		}
 		// Even an urgent echo waits, so that a proxy which was paused first passes on the closes of its clients.
 		// The echoes of all connections share one wakeup of the process.
 		pause := max(retryInterval, clock.UntilTick(gatewire.HeartbeatInterval))

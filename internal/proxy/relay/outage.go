@@ -1,12 +1,17 @@
 package relay
 
-import "siteshift.example/siteshift/internal/transport/eventloop"
+import (
+	"siteshift.example/siteshift/internal/protocol/gatewire"
+	"siteshift.example/siteshift/internal/transport/eventloop"
+)
 
 const (
 	// recoveryTimeoutCount is the number of echoTimeouts that a silent connection gets beside a working one.
 	recoveryTimeoutCount = 3
 	// maxBackoffTimeoutCount covers TCP's longest retransmission timeout.
 	maxBackoffTimeoutCount = 120
+	// maxEndedCount bounds gateClient.endedIDs on a path that accepts connections and delivers no heartbeat.
+	maxEndedCount = 64
 )
 
 // outageTracker decides when a retired connection has failed for good. It counts timeouts, so that a pause of the proxy uses up only one.
@@ -35,4 +40,30 @@ func (o *outageTracker) recordTimeout(retired, replacement *eventloop.Multiplexe
 	}
 	o.replacedCount++
 	return o.replacedCount >= limit
+}
+
+func (g *gateClient) recordEndedConnection(connectionID string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.endedIDs) < maxEndedCount {
+		g.endedIDs = append(g.endedIDs, connectionID)
+	}
+}
+
+// reportEndedConnections uses a connection that works. The gate would keep their idle sessions, with their locks, until its kernel gave up.
+func (g *gateClient) reportEndedConnections(working *eventloop.Multiplexer) {
+	g.mutex.Lock()
+	endedIDs := g.endedIDs
+	g.endedIDs = nil
+	g.mutex.Unlock()
+	for _, connectionID := range endedIDs {
+		gate, err := working.OpenStream()
+		if err == nil {
+			err = gatewire.WriteHello(gate, gatewire.Hello{Purpose: gatewire.PurposeAbort, Resource: g.relay.Resource, ConnectionID: connectionID}, nil)
+			_ = gate.Close() // The hello precedes the close.
+		}
+		if err != nil {
+			g.recordEndedConnection(connectionID)
+		}
+	}
 }
