@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -28,6 +29,8 @@ const (
 type Client struct {
 	// transports is keyed by the role that the server must have.
 	transports map[identity.Role]*http.Transport
+	// paths maps the first address of a node that has several to its *pathSelector.
+	paths sync.Map
 }
 
 // NewClient returns a client that authenticates as self.
