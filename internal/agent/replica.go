@@ -236,6 +236,9 @@ func (r *replica) runStep(ctx context.Context, tasks *sync.WaitGroup) ownership.
 		handoffTarget = output.Tunnel.RemotePrimary
 	}
 	r.moveCooldown.ObserveRoute(now, output.Gate.Route)
+	if output.Result != nil && output.Result.HoldDuration > 0 {
+		r.moveCooldown.ObserveHold(now)
+	}
 	r.supervisor.lacksMajority.Store(r.node.LacksMajority())
 	electionCause := r.node.DescribeElectionCause(output.Transition)
 	r.mutex.Unlock()

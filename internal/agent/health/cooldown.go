@@ -18,6 +18,8 @@ const (
 	urgentCooldownRatio = 4
 	// The epochs within episodeDuration belong to one change.
 	episodeDuration = 10 * time.Second
+	// No wait ends a Cooldown within handoffWindow of a handoff's hold. It may be that hold's backlog, and a move would add to its stall.
+	handoffWindow = 10 * time.Second
 )
 
 // Cooldown keeps the primary of a resource on its host after a move, a failover or a handoff. Every replica sees those as new
@@ -25,7 +27,11 @@ const (
 type Cooldown struct {
 	route               domain.Route
 	changedAt, duration time.Duration
+	handoffWindowEnd    time.Duration
 }
+
+// ObserveHold follows a handoff that has held writes at this replica.
+func (c *Cooldown) ObserveHold(now time.Duration) { c.handoffWindowEnd = now + handoffWindow }
 
 // ObserveRoute takes the resource's current route, or zero. The first one is no change, and a handoff begins a new series of changes.
 func (c *Cooldown) ObserveRoute(now time.Duration, route domain.Route) {
@@ -40,12 +46,18 @@ func (c *Cooldown) ObserveRoute(now time.Duration, route domain.Route) {
 			c.duration = min(2*c.duration, maxCooldown)
 		}
 		c.changedAt = now
+		if route.Site != c.route.Site {
+			c.ObserveHold(now)
+		}
 	}
 	c.route = route
 }
 
 // AllowsMove takes Primary.Delay, and the weight of the resource's batch. A move between its first stage and its cutover could decline that.
 func (c *Cooldown) AllowsMove(now, delay time.Duration, weight domain.Weight) bool {
+	if now < c.handoffWindowEnd {
+		return false
+	}
 	age := now - c.changedAt
 	if delay >= urgentDelay {
 		return c.duration <= minCooldown || age >= c.duration/urgentCooldownRatio

@@ -33,7 +33,14 @@ func TestEachChangeOfPrimaryDoublesTheCooldownAndLongWaitsOnlyShortenIt(t *testi
 	now += maxCooldown
 	requireCooldown(minCooldown, 0)
 	route.Site = "ridge"
-	requireCooldown(minCooldown, 0)
+	requireCooldown(minCooldown, handoffWindow)
+}
+
+func TestNoMoveAddsToTheHoldOfAnAbortedHandoff(t *testing.T) {
+	var cooldown Cooldown
+	cooldown.ObserveHold(time.Hour)
+	require.False(t, cooldown.AllowsMove(time.Hour+handoffWindow-1, time.Hour, 0))
+	require.True(t, cooldown.AllowsMove(time.Hour+handoffWindow, MinDelay, 0))
 }
 
 func TestOnlyALongWaitMovesAPrimaryBetweenTheStagesOfItsBatch(t *testing.T) {
