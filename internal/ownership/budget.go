@@ -35,14 +35,19 @@ func (n *Node) chargeDeferral(h *handoff) {
 // sees neither if it has lost the result.
 type interruptionState struct {
 	duration, endedAt time.Duration
-	// primaryWritableAt is when another agent of this site was last writable, or zero once this one has followed it.
+	// primaryWritableAt is when another agent of this site was last writable, or zero once this one has followed it. After the
+	// seal of a handoff to this site, it is when that handoff would have begun to stop writes without a pause.
 	primaryWritableAt time.Duration
 }
 
 func (n *Node) trackInterruption() {
 	switch state := &n.interruption; {
 	case n.record.Role == RoleFollower:
-		state.primaryWritableAt = 0
+		if stall := n.findOwnerRequest().StallDuration; stall == 0 {
+			state.primaryWritableAt = 0
+		} else if state.primaryWritableAt == 0 {
+			state.primaryWritableAt = n.now - stall
+		}
 	case state.primaryWritableAt != 0 && n.isOpen():
 		*state = interruptionState{duration: n.now - state.primaryWritableAt, endedAt: n.now}
 	}

@@ -24,6 +24,23 @@ func TestOnlyAnOrderThatFailsFastAbortsBeforeItsBudgetEnds(t *testing.T) {
 	}
 }
 
+func TestAnOrderThatFailsFastWaitsForABusyStoreAndNamesOneThatIsDown(t *testing.T) {
+	for _, outage := range []time.Duration{300 * time.Millisecond, time.Second} {
+		s := newSimulation(1)
+		source := s.findWritable()
+		require.True(t, s.orderHandoff(ownership.HandoffOrder{FailFast: true}))
+		require.True(t, s.runUntil(orderTimeout, func() bool { return isSealing(source) }))
+		s.stores["north"].isDown = true
+		s.runFor(outage)
+		s.stores["north"].isDown = false
+		if result := s.waitForResult(t); outage < time.Second {
+			require.Equal(t, ownership.OutcomeMoved, result.Outcome, result.Reason)
+		} else {
+			require.Contains(t, result.Reason, "the site store of north has not answered within")
+		}
+	}
+}
+
 func TestAStreamThatBreaksBeforeTheHoldLosesNoSavedWrite(t *testing.T) {
 	for seed := range uint64(20) {
 		s := startHandoff(t, seed, func(source *machine) bool { return source.output.Phase == "arm" })

@@ -100,9 +100,10 @@ func (h *handoff) isHoldingWrites() bool {
 	return h.phase == phaseHold || h.phase == phaseReopen || h.isSealed()
 }
 
-// getConfirmationTimeout grows with the time that the target took for the last sample and the arm.
+// getConfirmationTimeout grows with the time that the target took for the last sample and the arm. In a large batch, a
+// confirmation waits for the other members' store writes, and an earlier abort would only cause a second hold.
 func (h *handoff) getConfirmationTimeout() time.Duration {
-	const minTimeout, marginFactor = 180 * time.Millisecond, 5
+	const minTimeout, marginFactor = 500 * time.Millisecond, 5
 	return max(minTimeout, marginFactor*(h.heldAt-h.sampledAt))
 }
 

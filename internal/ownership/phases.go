@@ -171,6 +171,7 @@ func (n *Node) runSeal(h *handoff) {
 		h.result.Position, h.request.Position, h.release.Position = position, position, position
 		h.readTicket = n.store.requestRead()
 		n.enterPhase(phaseConfirm)
+		h.request.StallDuration = h.result.HoldDuration + h.result.DeferralDuration
 	}
 }
 
@@ -182,7 +183,13 @@ func (n *Node) runConfirm(h *handoff) {
 	if isRechecked && n.isConfirmed(h.result.Position) && n.store.hasRead(h.readTicket) {
 		n.enterPhase(phaseRelease)
 	} else if timeout := h.getConfirmationTimeout(); h.order.FailFast && n.now-h.phaseAt >= timeout {
-		n.abortHandoff(fmt.Sprintf("site %s has not confirmed the final position within %s", n.config.RemoteSite, timeout.Round(time.Millisecond)))
+		cause := fmt.Sprintf("site %s has not confirmed the final position", n.config.RemoteSite)
+		if n.isConfirmed(h.result.Position) && isRechecked {
+			cause = fmt.Sprintf("the site store of %s has not answered", n.config.Site)
+		} else if n.isConfirmed(h.result.Position) {
+			cause = "the checks after the seal have not ended"
+		}
+		n.abortHandoff(fmt.Sprintf("%s within %s", cause, timeout.Round(time.Millisecond)))
 	}
 }
 

@@ -119,6 +119,8 @@ type HandoffRequest struct {
 	DryRun     bool          `json:"dry_run,omitempty"`
 	// TargetChange is ignored by release 8fd8432b.
 	TargetChange TargetChange `json:"target_change,omitzero"`
+	// StallDuration is the sum of the order's holds and deferrals at the end of the seal, and 0 before it or in release 8fd8432b.
+	StallDuration time.Duration `json:"stall_duration,omitempty"`
 }
 
 // Recovery describes a site whose store holds a new or restored record.
