@@ -15,6 +15,8 @@ type StallRequest struct {
 	UsualDurations []time.Duration `json:"usual_durations,omitempty"`
 	// Drain is set if the handoff would be undone for a backlog that diverges.
 	Drain *DrainWatch `json:"drain,omitempty"`
+	// IsReturn lets ReadHostLoad wait for as long a flush as a return accepts. Release 8fd8432b ignores it.
+	IsReturn bool `json:"is_return,omitempty"`
 }
 
 // DrainWatch describes a cutover to its new primary.

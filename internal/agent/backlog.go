@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"siteshift.example/siteshift/api"
@@ -30,11 +31,13 @@ type backlogForecast struct {
 	mutex sync.Mutex
 	delay time.Duration
 	cause string
+	// isPromotionTooSlow is set if every measurement has found that the target's flushes alone exceed the stall limit.
+	isPromotionTooSlow atomic.Bool
 }
 
 // startBacklogForecast updates its result until ctx ends, except while writes are held. It keeps the lowest, since the later
 // samples include the load of the preparation, which ends before the hold.
-func (s *supervisor) startBacklogForecast(ctx context.Context, g *gate.Gate) *backlogForecast {
+func (s *supervisor) startBacklogForecast(ctx context.Context, g *gate.Gate, isReturn bool) *backlogForecast {
 	f := &backlogForecast{isReady: make(chan struct{})}
 	markReady := sync.OnceFunc(func() { close(f.isReady) })
 	go func() {
@@ -48,7 +51,8 @@ func (s *supervisor) startBacklogForecast(ctx context.Context, g *gate.Gate) *ba
 			sampledAt, serverTime = time.Now(), capacity.ReadServerTime(s.process.GetPID())
 			move := s.describeMove(g, g.GetLoad())
 			move.ServerCoreCount = max(0, serverTime-previousTime).Seconds() / sampledAt.Sub(previousAt).Seconds()
-			move.Source, move.Target = s.describeHosts(ctx)
+			move.Source, move.Target = s.describeHosts(ctx, isReturn)
+			f.isPromotionTooSlow.Store(move.Target.DataFlushLatency >= capacity.MaxDataFlushLatency && (delay == firstForecastDelay || f.isPromotionTooSlow.Load()))
 			f.mutex.Lock()
 			if predicted, cause := move.PredictBacklog(); delay == firstForecastDelay || predicted < f.delay {
 				f.delay, f.cause = predicted, cause
@@ -75,12 +79,16 @@ func (f *backlogForecast) awaitPrediction() (delay time.Duration, cause string) 
 }
 
 // describeHosts returns the zero value for a target that does not answer.
-func (s *supervisor) describeHosts(ctx context.Context) (source, target api.HostLoad) {
-	ctx, cancel := context.WithTimeout(ctx, peers.OptionalCallTimeout)
+func (s *supervisor) describeHosts(ctx context.Context, isReturn bool) (source, target api.HostLoad) {
+	timeout := peers.OptionalCallTimeout
+	if isReturn {
+		timeout += capacity.MaxDataFlushLatency
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var own sync.WaitGroup
 	own.Go(func() { source = s.describeHost() })
-	if load, err := callPeer(ctx, s.agent, s.getTunnelPolicy().RemotePrimary, rpc.ReadHostLoad, &api.StallRequest{Resource: s.resource}); err == nil {
+	if load, err := callPeer(ctx, s.agent, s.getTunnelPolicy().RemotePrimary, rpc.ReadHostLoad, &api.StallRequest{Resource: s.resource, IsReturn: isReturn}); err == nil {
 		target = *load
 	}
 	own.Wait()
@@ -100,7 +108,7 @@ func (a *agent) readHostLoad(ctx context.Context, request *api.StallRequest) (*a
 	}
 	var dataFlushLatency time.Duration
 	var probe sync.WaitGroup
-	probe.Go(func() { dataFlushLatency = capacity.MeasureDataFlush(r.supervisor.dataDirectory) })
+	probe.Go(func() { dataFlushLatency = capacity.MeasureDataFlush(r.supervisor.dataDirectory, request.IsReturn) })
 	load := r.supervisor.describeHost()
 	probe.Wait()
 	load.DataFlushLatency = dataFlushLatency

@@ -44,7 +44,7 @@ func (r *replica) startHandoffRun(ctx context.Context, order ownership.HandoffOr
 // startPreparation returns a copy of run for the current target. The tasks for a former one may still be using the original.
 func (r *replica) startPreparation(run handoffRun) *handoffRun {
 	run.lifetime, run.cancelPreparation = context.WithCancel(run.orderLifetime)
-	run.backlog = r.supervisor.startBacklogForecast(run.lifetime, r.gate)
+	run.backlog = r.supervisor.startBacklogForecast(run.lifetime, r.gate, run.order.IsReturn)
 	run.runEngineTask = r.supervisor.maintenance.StartHandoff(run.lifetime, run.order, r.reportPreparationProgress)
 	return &run
 }
@@ -82,7 +82,7 @@ func (r *replica) applyTask(ctx context.Context, goroutines *sync.WaitGroup, tas
 		}
 		if task.Kind == ownership.TaskSample {
 			result.ClientDelay, result.DelayCause = run.predictClientDelay()
-			result.CaptureDuration = run.predictCaptureDuration()
+			result.CaptureDuration, result.IsPromotionTooSlow = run.predictCaptureDuration(), run.backlog.isPromotionTooSlow.Load()
 		}
 		if err != nil {
 			result.Blocker = err.Error()

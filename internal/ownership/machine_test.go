@@ -77,7 +77,8 @@ type machine struct {
 	balancedAt time.Duration
 	otherLoad  ownership.Load
 
-	clientDelay time.Duration
+	clientDelay       time.Duration
+	hasSlowTargetDisk bool
 	// defersTransactions makes a gap take its whole limit.
 	defersTransactions bool
 	startedTasks       []ownership.TaskKind
@@ -219,7 +220,7 @@ func (m *machine) startTask(task ownership.Task) {
 	if task.Kind != m.hangingTask {
 		m.scheduleForNode(m.drawDuration(maxDuration), func() {
 			m.node.ObserveTask(m.now, ownership.TaskResult{ID: task.ID, Position: m.getStreamPosition(), ClientDelay: m.clientDelay, Deferral: deferral,
-				Blocker: m.taskBlockers[task.Kind]})
+				IsPromotionTooSlow: m.hasSlowTargetDisk, Blocker: m.taskBlockers[task.Kind]})
 		})
 	}
 }

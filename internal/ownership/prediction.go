@@ -41,14 +41,23 @@ func (n *Node) getAllowedLag(h *handoff) time.Duration {
 	return maxLag
 }
 
+// exceedsBudget trusts no estimate of the clients' backlog in a return. It does trust the promotion's, which no timeout can abort.
 func (h *handoff) exceedsBudget() bool {
-	return !h.order.IsReturn && h.result.PredictedStall > h.getRemainingBudget()
+	if h.order.IsReturn {
+		return h.taskResult.IsPromotionTooSlow && !h.order.ThrottlesWrites
+	}
+	return h.result.PredictedStall > h.getRemainingBudget()
 }
 
 // postponeHold gives the clients' latency one catchUpWindow to fall.
 func (n *Node) postponeHold(h *handoff) {
 	if n.now-h.phaseAt < catchUpWindow {
 		h.startTask(TaskSample)
+		return
+	}
+	if h.order.IsReturn {
+		n.abortHandoff(fmt.Sprintf("the data disk of agent %s flushes too slowly for a promotion within %s; repair it, or accept that stall with --throttle-writes",
+			n.remoteRecord.Primary, StallLimit))
 		return
 	}
 	h.taskResult.IsOverloaded = h.taskResult.DelayCause != ""

@@ -20,6 +20,16 @@ func TestAStallThatWouldNotFitDeclinesACutoverButNoReturn(t *testing.T) {
 	}
 }
 
+func TestAPromotionBeyondTheStallLimitDeclinesAReturnUnlessItThrottlesWrites(t *testing.T) {
+	for throttlesWrites, expected := range map[bool]ownership.Outcome{false: ownership.OutcomeDeclined, true: ownership.OutcomeMoved} {
+		s := newSimulation(1)
+		s.findWritable().hasSlowTargetDisk = true
+		require.True(t, s.orderHandoff(ownership.HandoffOrder{IsReturn: true, ThrottlesWrites: throttlesWrites}))
+		result := s.waitForResult(t)
+		require.Equal(t, expected, result.Outcome, result.Reason)
+	}
+}
+
 func TestOnlyAReturnAcceptsALagThatDoesNotFall(t *testing.T) {
 	for isReturn, expected := range map[bool]ownership.Outcome{false: ownership.OutcomeDeclined, true: ownership.OutcomeMoved} {
 		s := newSimulation(1)

@@ -25,9 +25,9 @@ type HandoffOrder struct {
 	AwaitsTransactions bool `json:"awaits_transactions,omitempty"`
 	// DryRun stops after the preparation, before writes are held.
 	DryRun bool `json:"dry_run,omitempty"`
-	// IsReturn marks a rollback or an undo, which no predicted stall declines.
+	// IsReturn marks a rollback or an undo, which no predicted backlog declines.
 	IsReturn bool `json:"is_return,omitempty"`
-	// ThrottlesWrites lets a return delay replies, beyond StallBudget, until its lag is gone.
+	// ThrottlesWrites lets a return delay replies, beyond StallBudget, until its lag is gone, and accept a slow promotion.
 	ThrottlesWrites bool `json:"throttles_writes,omitempty"`
 	// IsUrgent marks the return from a primary whose backlog diverges. It holds writes once, for as long as the budget allows.
 	IsUrgent bool `json:"is_urgent,omitempty"`

@@ -53,6 +53,8 @@ type TaskResult struct {
 	DelayCause  string
 	// CaptureDuration answers TaskSample too. It is what reading the sessions' state will add to a drain.
 	CaptureDuration time.Duration
+	// IsPromotionTooSlow answers TaskSample too. It says that the target's disk alone makes the stall exceed StallLimit.
+	IsPromotionTooSlow bool
 	// Deferral is the total time for which the handoff has kept long transactions from starting.
 	Deferral time.Duration
 	// Blocker, if set, is the reason that the resource cannot be handed over.

@@ -60,6 +60,6 @@ func TestAThousandSessionsAtFourFifthsOfTheCapacityFitTheBudget(t *testing.T) {
 
 func TestTheProbeOfADataDirectoryLeavesNoFile(t *testing.T) {
 	directory := t.TempDir()
-	require.Positive(t, MeasureDataFlush(directory))
+	require.Positive(t, MeasureDataFlush(directory, false))
 	require.NoError(t, os.Remove(directory))
 }

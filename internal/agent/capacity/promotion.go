@@ -15,11 +15,17 @@ const (
 	promotionFlushCount = 6
 	// dataFlushTimeout lets the target answer within peers.OptionalCallTimeout.
 	dataFlushTimeout = 300 * time.Millisecond
+	// MaxDataFlushLatency makes a promotion alone exceed the stall limit.
+	MaxDataFlushLatency = ownership.StallLimit / promotionFlushCount
 )
 
-// MeasureDataFlush returns the duration of an fsync in directory, up to dataFlushTimeout, or 0 if it cannot write there. Its file has no name,
-// so no copy or backup sees it.
-func MeasureDataFlush(directory string) time.Duration {
+// MeasureDataFlush returns the duration of an fsync in directory, or 0 if it cannot write there. It waits for up to dataFlushTimeout, or
+// MaxDataFlushLatency if isReturn is set. Its file has no name, so no copy or backup sees it.
+func MeasureDataFlush(directory string, isReturn bool) time.Duration {
+	timeout := dataFlushTimeout
+	if isReturn {
+		timeout = MaxDataFlushLatency
+	}
 	latencies := make(chan time.Duration, 1)
 	go func() {
 		defer close(latencies)
@@ -35,9 +41,9 @@ func MeasureDataFlush(directory string) time.Duration {
 	}()
 	select {
 	case latency := <-latencies:
-		return min(latency, dataFlushTimeout)
-	case <-time.After(dataFlushTimeout):
-		return dataFlushTimeout
+		return min(latency, timeout)
+	case <-time.After(timeout):
+		return timeout
 	}
 }
 
@@ -46,7 +52,7 @@ func predictPromotion(dataFlushLatency time.Duration) (delay time.Duration, caus
 	const format = "a promotion needs %d flushes in the target's data directory, where one takes %s"
 	switch {
 	case dataFlushLatency >= dataFlushTimeout:
-		return ownership.StallLimit, fmt.Sprintf(format, promotionFlushCount, "over "+dataFlushTimeout.String())
+		return ownership.StallLimit, fmt.Sprintf(format, promotionFlushCount, "over "+dataFlushLatency.Round(time.Millisecond).String())
 	case dataFlushLatency >= minFlushDelay:
 		return promotionFlushCount * dataFlushLatency, fmt.Sprintf(format, promotionFlushCount, dataFlushLatency.Round(time.Millisecond))
 	}
