@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -102,12 +103,26 @@ func (c *change) chargeFailover(operation *Operation, transfer *Transfer) {
 	transfer.FailingSince, transfer.FailingEpoch = time.Time{}, 0
 }
 
+func (c *change) isReleaseRefused(transfer *Transfer) bool {
+	origin := c.getOriginRecord(transfer)
+	return origin.Role == ownership.RoleOwner && origin.SealedIncarnation != 0 && transfer.OrderedEpoch > 0 && origin.Epoch > transfer.OrderedEpoch
+}
+
+// awaitsResultOfRefusal gives the former primary resultGracePeriod to report its hold, if chargeLostRelease would end the forward attempts without it.
+func (c *change) awaitsResultOfRefusal(operation *Operation, transfer *Transfer) bool {
+	order := &transfer.Pending
+	if operation.Phase != PhaseCutover || !c.isReleaseRefused(transfer) || c.Now.Sub(order.OrderedAt) <= order.Handoff.StallBudget {
+		return false
+	}
+	order.RefusedAt = cmp.Or(order.RefusedAt, c.Now)
+	return c.Now.Sub(order.RefusedAt) < resultGracePeriod
+}
+
 // chargeLostRelease ends the forward attempts once an order without a result has led to a refused release. Its budget
 // did not bound the wait for that verdict. Nothing has moved, so the undo needs no budget.
 func (c *change) chargeLostRelease(operation *Operation, transfer *Transfer) {
-	origin, holds := c.getOriginRecord(transfer), &transfer.Holds
-	isRefused := origin.Role == ownership.RoleOwner && origin.SealedIncarnation != 0 && transfer.OrderedEpoch > 0 && origin.Epoch > transfer.OrderedEpoch
-	if isRefused && operation.Phase == PhaseCutover && !transfer.isPending() && holds.LostBudget > 0 && c.Now.Sub(holds.LostSince) > holds.LostBudget {
+	holds := &transfer.Holds
+	if c.isReleaseRefused(transfer) && operation.Phase == PhaseCutover && !transfer.isPending() && holds.LostBudget > 0 && c.Now.Sub(holds.LostSince) > holds.LostBudget {
 		holds.Reported = max(holds.Reported, ownership.StallLimit/2)
 		transfer.LastFailure = "the wait for the verdict on a refused release may have used the stall budget; repeat the command"
 	}

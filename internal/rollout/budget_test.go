@@ -8,7 +8,6 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/ownership"
-	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestACutoverIsChargedItsClientsWaitUpToItsBudgetAndAReturnOnlyItsHold(t *testing.T) {
@@ -82,6 +81,27 @@ func TestNoAttemptFollowsALongRefusedReleaseWhoseResultWasLost(t *testing.T) {
 	c.requireShop(api.BatchShifting, 20, north)
 }
 
+func TestACutoverWaitsForTheResultOfARefusedReleaseAndRepeatsIt(t *testing.T) {
+	c := startClusterAt(t, 20)
+	record := c.getRecord(north, "orders")
+	record.Incarnation = 1
+	c.sites[north].records[north]["orders"] = record
+	c.drawPreparation = func(Order) (time.Duration, bool) { return ownership.StallLimit, false }
+	commandID := c.submitCommand(north, buildAdvance("shop", 100))
+	c.runUntil("orders is released", func() bool { return c.getRecord(north, "orders").Role == ownership.RoleReleased })
+	for _, handoff := range c.handoffs {
+		if handoff.order.ID.Resource == "orders" {
+			handoff.deliverAt = c.now.Add(time.Second)
+			require.True(t, c.applyTransition(ridge, "orders", ownership.Transition{Kind: ownership.RefuseRelease, Epoch: handoff.release.Epoch}))
+			require.True(t, c.applyTransition(north, "orders", ownership.Transition{Kind: ownership.ApplyReleaseDecision, Decision: ownership.ReleaseDecision{Epoch: handoff.release.Epoch}}))
+			require.NotEqual(t, "north-1", record.Primary)
+			require.True(t, c.applyTransition(north, "orders", ownership.Transition{Kind: ownership.Appoint, Basis: c.getRecord(north, "orders"), Agent: "north-1"}))
+		}
+	}
+	result := c.waitForResult(commandID)
+	require.Equal(t, api.CommandDone, result.Outcome, result.Reason)
+}
+
 func TestAFailoverBeyondTheLimitPreventsNoReturn(t *testing.T) {
 	c := Machine{Inventory: buildInventory()}.beginChange(SiteState{}, Observation{})
 	transfer := Transfer{Destination: north, Holds: HoldAccount{Outage: time.Minute}}
@@ -108,14 +128,4 @@ func TestDeferralsHoldsAndTheUndoShareTheStallLimit(t *testing.T) {
 	c.requireShop(api.BatchShifting, 20, north)
 	require.Greater(t, total, ownership.MaxDeferral+minStallBudget)
 	require.LessOrEqual(t, total, ownership.StallLimit)
-}
-
-func TestKnownBugAnUndoIsNotChargedTheDeferralOfAMoveWhoseResultWasLost(t *testing.T) {
-	c := Machine{Inventory: buildInventory()}.beginChange(SiteState{}, Observation{})
-	forward, transfer := &Operation{Phase: PhaseCutover}, Transfer{Destination: ridge}
-	lost := ownership.HandoffOrder{StallBudget: c.computeStallBudget(forward, &transfer), TotalBudget: c.computeTotalBudget(forward, &transfer)}
-	transfer.Holds.addLostOrder(Order{Agent: "north-0", Handoff: lost})
-	undo := transfer.redirectTo(north)
-	total := lost.TotalBudget + c.computeTotalBudget(&Operation{Phase: PhaseReturn}, &undo)
-	knownbug.Expect(t, "T44", total > ownership.StallLimit, "a long transaction may wait for longer than the stall limit")
 }

@@ -124,6 +124,8 @@ type Order struct {
 	Agent     string                 `json:"agent"`
 	Handoff   ownership.HandoffOrder `json:"handoff"`
 	OrderedAt time.Time              `json:"ordered_at"`
+	// RefusedAt is when the records first showed a refused release, after which another replica is the primary.
+	RefusedAt time.Time `json:"refused_at,omitzero"`
 }
 
 // CallResult is the end of an Order. Error is set if the agent's result did not arrive.

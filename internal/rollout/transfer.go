@@ -154,7 +154,7 @@ func (c *change) resolvePendingOrder(operation *Operation, transfer *Transfer) {
 	case agent.Site != c.Site && c.isLinkDown():
 		call = &CallResult{Error: c.describeUnreachableSite()}
 	case origin.Role == ownership.RoleOwner && origin.Primary != "" && origin.Primary != order.Agent && origin.Generation >= operation.Generation:
-		if c.Now.Sub(order.OrderedAt) < undeliveredResultTimeout {
+		if c.Now.Sub(order.OrderedAt) < undeliveredResultTimeout || c.awaitsResultOfRefusal(operation, transfer) {
 			return
 		}
 		call = &CallResult{Error: "the primary is now " + origin.Primary}
