@@ -54,6 +54,8 @@ type ReplicaStatus struct {
 	Copies []CopyStatus `json:"copies,omitempty"`
 	// Findings holds the latest preflight results of the owner's primary.
 	Findings []domain.Finding `json:"findings,omitempty"`
+	// AwaitsPreflight is set on a writable PostgreSQL that has no such results yet.
+	AwaitsPreflight bool `json:"awaits_preflight,omitempty"`
 	// Replication is set on the owner's primary only.
 	Replication *ReplicationStatus `json:"replication,omitempty"`
 	// Load is set on the writable replica only.

@@ -75,6 +75,9 @@ func (a *agent) listReplicas(context.Context, *api.Empty) (*api.ReplicaList, err
 	for _, replica := range a.listAllReplicas() {
 		status := replica.getReplicaStatus()
 		status.Findings = replica.supervisor.maintenance.GetFindings()
+		if checker, canCheck := replica.supervisor.maintenance.(interface{ HasRunPreflight() bool }); canCheck {
+			status.AwaitsPreflight = status.Writable && !checker.HasRunPreflight()
+		}
 		management := replica.management.Get()
 		status.UnmanagedPrimary = cmp.Or(management.DetachedPrimary, management.Adoption.Primary)
 		list.Replicas = append(list.Replicas, status)

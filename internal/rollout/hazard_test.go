@@ -8,6 +8,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/ownership"
 )
 
 func TestOnlyARollbackThatBreaksWorkingCallsNeedsConfirmation(t *testing.T) {
@@ -100,6 +101,23 @@ func TestBatchIsNotReversibleWhileItsOwnerHasADirectClient(t *testing.T) {
 		}
 		require.Equal(t, !isAtOwner, c.getBatchStatus(north, 0).IsReversible)
 	}
+}
+
+func TestBatchIsNotReversibleBeforeThePreflightOfAnElectedPrimary(t *testing.T) {
+	c := startClusterAt(t, 20)
+	c.editResult = func(order Order, result *ownership.HandoffResult) {
+		result.Route.Epoch = c.getRecord(ridge, order.ID.Resource).Epoch
+	}
+	c.requireOutcome(api.CommandDone, buildUnanalyzedAdvance(100))
+	c.editObservation = func(observation *Observation) {
+		for index, replica := range observation.Health.Replicas["orders"] {
+			observation.Health.Replicas["orders"][index].AwaitsPreflight = replica.Writable
+		}
+	}
+	require.True(t, c.getBatchStatus(north, 0).IsReversible, "the handoff has run the checks")
+	c.startElection(ridge, "orders")
+	c.runFor(ownership.StallLimit)
+	require.Regexp(t, `^\[orders: agent \S+ has not run the preflight checks yet]$`, c.getBatchStatus(north, 0).IrreversibleReasons)
 }
 
 func TestRollbackToASourceSiteThatMayBeDeadNeedsConfirmation(t *testing.T) {

@@ -68,3 +68,22 @@ func TestRepeatOfAnExhaustedUndoTerminatesNoTransaction(t *testing.T) {
 	c.waitUntilIdle()
 	c.requireShop(api.BatchShifting, 20, north)
 }
+
+func TestABatchIsNotReversibleUntilAnAttemptToReturnSucceeds(t *testing.T) {
+	for _, outcome := range []ownership.Outcome{ownership.OutcomeAborted, ownership.OutcomeDeclined} {
+		c := startClusterAt(t, 100)
+		c.forcedOutcomes["ridge/orders"] = outcome
+		c.submitCommand(north, buildRollback("shop", 0))
+		c.runFor(rejoinPeriod)
+		for range 90 {
+			c.runFor(time.Second)
+			status := c.getBatchStatus(north, 0)
+			require.False(t, status.IsReversible)
+			require.Contains(t, status.IrreversibleReasons[0], "the last attempt to return has failed")
+		}
+		clear(c.forcedOutcomes)
+		c.runFor(2 * time.Minute)
+		c.requireShop(api.BatchPending, 0, north)
+		require.True(t, c.getBatchStatus(north, 0).IsReversible)
+	}
+}

@@ -197,6 +197,9 @@ func (m *Maintainer) GetFindings() []domain.Finding {
 	return nil
 }
 
+// HasRunPreflight reports whether GetFindings has the result of a check.
+func (m *Maintainer) HasRunPreflight() bool { return m.findings.Load() != nil }
+
 // CheckBeforeCopy returns the reason that this empty replica could not serve the data of upstream.
 func (m *Maintainer) CheckBeforeCopy(ctx context.Context, upstream string) error {
 	if m.isCopyChecked.Load() || !m.Server.IsEmpty() || m.Server.Process.GetPID() != 0 {
