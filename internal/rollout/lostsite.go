@@ -105,12 +105,14 @@ func (c *change) listDivergentCopies() (copies []api.DivergentCopy) {
 }
 
 // listUnawareResources returns the resources whose record at the lost site has not reached phase of this site's takeover. A site that
-// has detached a resource records nothing and asks for no log. Its next adoption gives it the marks.
+// has detached a resource records nothing and asks for no log. Its next adoption gives it the marks. A takeover also ends the wait for both
+// sites of a resource that this site owned already, and a follower that kept that wait would report its own takeover as lossless.
 func (c *change) listUnawareResources(phase ownership.LostSitePhase) []string {
 	return slices.DeleteFunc(c.listAllResources(), func(resource string) bool {
 		own, remote := c.Records[c.Site][resource], c.Records[c.getOtherSite()][resource]
 		won, lost := own.Takeovers.Won, remote.Takeovers.Lost
-		return own.Detached || remote.Detached || won.Epoch <= own.Takeovers.Lost.Epoch || lost.Epoch == won.Epoch && lost.Phase >= phase
+		keepsEndedWait := own.Role == ownership.RoleOwner && own.Takeovers.IsOtherSiteLost() && !own.IsFinal() && remote.WaitsForBothSites
+		return own.Detached || remote.Detached || !keepsEndedWait && (won.Epoch <= own.Takeovers.Lost.Epoch || lost.Epoch == won.Epoch && lost.Phase >= phase)
 	})
 }
 

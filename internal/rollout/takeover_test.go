@@ -476,6 +476,17 @@ func TestAnInterruptedFinalizationEndsNoWaitOnceTheOtherSiteHasAnswered(t *testi
 	require.Equal(t, api.LossNone, findLoss(c.loseSite().inspectTakeover(north, false, LostSiteProbe{}), "orders"))
 }
 
+func TestASiteRejoinsOnlyOnceItHasEndedItsWaitForBothSites(t *testing.T) {
+	c := startWaitingCluster(t).loseSite()
+	c.requireTakeover(api.CommandDone, api.Command{Site: north})
+	c.isCut = false
+	c.runFor(5 * time.Second)
+	rejoin := api.Command{Kind: api.CommandRejoinSite, Site: north}
+	require.Contains(t, c.requireOutcome(api.CommandDeclined, rejoin).Reason, "have not recorded the takeover of orders")
+	c.applyTransition(north, "orders", ownership.Transition{Kind: ownership.StopWaiting, Basis: c.getRecord(north, "orders")})
+	c.requireOutcome(api.CommandDone, rejoin)
+}
+
 // startWaitingCluster makes ridge the home and the owner of everything. The resource "orders" waits for both sites.
 func startWaitingCluster(t *testing.T) *modelCluster {
 	c := startCluster(t, 1).moveAllBatches()
