@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"runtime"
@@ -123,10 +124,13 @@ func TestACheckOutlastsTheBackoffOfAClientWhoseSegmentWasDropped(t *testing.T) {
 	spool, sender := createSpool(t)
 	client := eventloop.Unwrap(spool.Conn)
 	sendInput(t, client, sender, make([]byte, minBacklogSize))
-	require.NoError(t, rawsocket.Control(client, func(descriptor int) {
-		dropAll := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
-		require.NoError(t, unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &dropAll}))
-	}))
+	// The socket drops each segment whose TTL is below minTTL.
+	setMinTTL := func(minTTL int) {
+		require.NoError(t, rawsocket.Control(client, func(descriptor int) {
+			require.NoError(t, unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_MINTTL, minTTL))
+		}))
+	}
+	setMinTTL(math.MaxUint8)
 	_, err := sender.Write([]byte("rest"))
 	require.NoError(t, errors.Join(err, sender.Close()))
 	require.Eventually(t, func() bool { return new(rawsocket.LossMonitor).AwaitsRetransmission(client) }, time.Minute, time.Millisecond)
@@ -134,9 +138,7 @@ func TestACheckOutlastsTheBackoffOfAClientWhoseSegmentWasDropped(t *testing.T) {
 	require.NoError(t, spool.readAhead(time.Hour, maxClientBufferSize, isNeverCanceled, func(time.Duration) {
 		const lossPollCount = int(2 * quietTimeout / backlogPollInterval)
 		if pollCount++; pollCount == lossPollCount {
-			require.NoError(t, rawsocket.Control(client, func(descriptor int) {
-				require.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
-			}))
+			setMinTTL(0)
 		} else if pollCount > lossPollCount {
 			awaitEvent(t, spool)
 		}
