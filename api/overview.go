@@ -121,6 +121,8 @@ type RouteLatency struct {
 	Baseline *RouteLatency `json:"baseline,omitempty"`
 	// Previous is Measured in the state StateLatency.PreviousName, if the route was measured there.
 	Previous LatencySummary `json:"previous,omitzero"`
+	// PreviousStandardErrorMilliseconds is StandardErrorMilliseconds in that state.
+	PreviousStandardErrorMilliseconds float64 `json:"previous_standard_error_ms,omitempty"`
 }
 
 // LatencySummary summarizes a distribution.

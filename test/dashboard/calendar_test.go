@@ -20,13 +20,14 @@ func TestCalendarSaysWhetherTheDeadlineHoldsWhatMovesNextAndWhatEachStepCost(t *
 	backend.plan.Conflicts = []domain.Conflict{{Batches: []string{"checkout", "accounts"}, Reason: "they share a budget"}}
 	step := &backend.latencies.States[len(backend.latencies.States)-1].Routes[3]
 	step.IsCritical, step.Previous, step.Measured = true, api.LatencySummary{MeanMilliseconds: 40, P99Milliseconds: 90}, api.LatencySummary{MeanMilliseconds: 49, P99Milliseconds: 108}
+	step.StandardErrorMilliseconds, step.PreviousStandardErrorMilliseconds = 3, 4
 	p := openGeneratedPage(t, backend)
 	p.openView("calendar")
 	p.waitForText("[data-key=forecast]", "needs batches in parallel .* ends 9 d 0 h later.* 6 of 20 batches 540 services and 96 resources "+
 		"Earliest end 2027-03-13 00:00 UTC With independent batches at once: 2027-02-08 00:00.* not allowed Until 2027-02-04 00:00 UTC, since a freeze")
 	require.Regexp(t, "ledger .* site ridge does not own .* checkout team-checkout 20% 2027-02-04 00:00 nothing accounts .* batch checkout comes first: they share a budget",
 		p.readText("[data-key='Next to move']"))
-	p.waitForText("[data-key='Latency before and after each step'] tbody", `^ledger@100 from ledger@20 gateway GET /email 40 → 49 ms \+9 ms 90 → 108 ms \+18 ms`)
+	p.waitForText("[data-key='Latency before and after each step'] tbody", `^ledger@100 from ledger@20 gateway GET /email 40 → 49 ms \+9 ms ± 10 90 → 108 ms \+18 ms`)
 	p.saveScreenshot("calendar")
 	p.typeText("#search", "team-exports")
 	p.waitForText("[data-key='Next to move'] tbody", "^exports .* exports-db-304 is seeding; .* and 14 more$")

@@ -152,8 +152,9 @@ func attachPrevious(measured *api.StateLatency, last api.StateLatency) {
 	measured.Routes = slices.Clone(measured.Routes)
 	for _, before := range last.Routes {
 		if index := slices.IndexFunc(measured.Routes, func(route api.RouteLatency) bool { return route.Route == before.Route }); index >= 0 {
-			if measured.Routes[index].Previous = before.Measured; isRepeat {
-				measured.Routes[index].Previous = before.Previous
+			route := &measured.Routes[index]
+			if route.Previous, route.PreviousStandardErrorMilliseconds = before.Measured, before.StandardErrorMilliseconds; isRepeat {
+				route.Previous, route.PreviousStandardErrorMilliseconds = before.Previous, before.PreviousStandardErrorMilliseconds
 			}
 		}
 	}

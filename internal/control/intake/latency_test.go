@@ -99,12 +99,13 @@ func TestStateIsNamedAfterTheBatchThatMovedLast(t *testing.T) {
 func TestARollbackKeepsTheFiguresOfTheStepThatFirstReachedItsState(t *testing.T) {
 	var states []api.StateLatency
 	for mean, name := range []string{"shop@20", "shop@100", "rest@5", "shop@100", "shop@100"} {
-		route := api.RouteLatency{Route: "checkout", Measured: api.LatencySummary{MeanMilliseconds: float64(mean)}}
+		route := api.RouteLatency{Route: "checkout", Measured: api.LatencySummary{MeanMilliseconds: float64(mean)}, StandardErrorMilliseconds: float64(mean)}
 		states = AddStateLatency(states, api.StateLatency{ID: name, Name: name, Routes: []api.RouteLatency{route}})
 	}
 	var steps []string
 	for _, state := range states[1:] {
 		route := state.Routes[0]
+		require.Equal(t, route.Previous.MeanMilliseconds, route.PreviousStandardErrorMilliseconds)
 		steps = append(steps, fmt.Sprintf("%s from %s: %v to %v", state.Name, state.PreviousName, route.Previous.MeanMilliseconds, route.Measured.MeanMilliseconds))
 	}
 	require.Equal(t, []string{"shop@100 from shop@20: 0 to 1", "rest@5 from shop@100: 1 to 2", "shop@100 again from rest@5: 2 to 4"}, steps)

@@ -79,8 +79,9 @@ export function renderStepLatencies({ latency, route }) {
     const shown = critical.length > 0 ? critical : compared.toSorted((first, second) => getChange(second) - getChange(first)).slice(0, 1);
     return shown.map((measured) => ({ ...measured, state }));
   });
-  const renderChange = (statistic) => ({ previous, measured }) => [
-    `${formatNumber(previous[statistic])} → ${formatNumber(measured[statistic])} ms`, h('small', formatAdded(measured[statistic] - previous[statistic])),
+  const renderChange = (statistic) => ({ previous, measured, standard_error_ms: error, previous_standard_error_ms: previousError }) => [
+    `${formatNumber(previous[statistic])} → ${formatNumber(measured[statistic])} ms`,
+    h('small', formatAdded(measured[statistic] - previous[statistic]), statistic === 'mean_ms' && previousError > 0 && ` ± ${formatNumber(2 * Math.hypot(error, previousError))}`),
   ];
   return renderCard('Latency before and after each step', renderLink({ view: 'latency' }, 'All routes'), renderFeedNotice(latency, 'The latency'),
     rows.length === 0 ? renderEmpty(listStates(latency).length === 0 ? emptyText : 'No step that matches has been measured before and after.') : renderTable([
