@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // bodyDelay is far above any delay of a loaded host.
@@ -87,4 +88,13 @@ func TestLatencyIncludesALateBodyOfAnOperationWithManyPaths(t *testing.T) {
 	f.setWeight(100)
 	f.callIngress("GET /product/unseen?delay="+bodyDelay.String(), "")
 	require.Greater(t, f.waitForTraffic(1).Target.TotalLatency, bodyDelay*2/3)
+}
+
+func TestKnownBugLateBodyIsMissedAtAProxyThatNeverCalledTheSourceSite(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithHandler(t, sendLateBody)
+	f.setWeight(100)
+	f.callIngress("GET /?size=2&delay="+bodyDelay.String(), "")
+	latency := f.waitForTraffic(1).Target.TotalLatency
+	knownbug.Expect(t, "R37", latency < bodyDelay*2/3, fmt.Sprintf("a body that is %s late has a latency of %s", bodyDelay, latency))
 }

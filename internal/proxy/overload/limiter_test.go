@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 var seedCount = flag.Uint64("seeds", 2, "simulations of each scenario")
@@ -189,6 +191,21 @@ func TestLossOfCapacityKeepsTheRemainingGoodput(t *testing.T) {
 	runScenarios(t, map[string]scenario{"one proxy": loss, "4 proxies": shared}, func(t *testing.T, s *simulation) {
 		assert.GreaterOrEqual(t, s.summarize("", 2*overloadStart, overloadEnd).goodput, 0.9*capacity/2.5)
 	})
+}
+
+// measureRemainingGoodput returns the share of its remaining capacity that a service uses once its work takes factor times as long.
+func measureRemainingGoodput(factor float64) float64 {
+	loss := scenario{workerCount: workerCount, proxyCount: 10, flows: []flow{newFlow(0.5, 0, overloadEnd, second)}, adjustWork: slowWork(factor, 2*overloadStart, time.Hour)}
+	return runSimulation(loss, 1).summarize("", 2*overloadStart, overloadEnd).goodput / (capacity / factor)
+}
+
+func TestLossOfThreeQuartersOfTheCapacityKeepsTheRemainingGoodput(t *testing.T) {
+	assert.GreaterOrEqual(t, measureRemainingGoodput(4), 0.9)
+}
+
+func TestKnownBugLossOfNineTenthsOfTheCapacityLooksLikeAHungDependency(t *testing.T) {
+	share := measureRemainingGoodput(10)
+	knownbug.Expect(t, "H136", share < 0.5, fmt.Sprintf("the goodput is %.0f%% of the remaining capacity", 100*share))
 }
 
 func TestSuddenOverloadKeepsGoodputFromItsStart(t *testing.T) {

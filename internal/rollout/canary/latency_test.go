@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/api"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 const (
@@ -50,7 +51,7 @@ func (h *modelHost) recordCalls(random *rand.Rand, build behavior, sample *api.C
 
 // analyzeUnevenHosts judges strata with Zipf rates, each of which depends on one host at each site.
 // One in ten takes as long as a checkout. Stratum 9 runs build at the target site.
-func analyzeUnevenHosts(seed uint64, build behavior) (api.Verdict, time.Duration) {
+func analyzeUnevenHosts(seed uint64, build behavior, limits Limits) (api.Verdict, time.Duration) {
 	random := rand.New(rand.NewPCG(seed, 3))
 	var hosts [2 * modelHostCount]modelHost
 	for index := range hosts {
@@ -78,7 +79,7 @@ func analyzeUnevenHosts(seed uint64, build behavior) (api.Verdict, time.Duration
 			hosts[modelHostCount+index%modelHostCount].recordCalls(random, targetBuild, &stratum.Target, callCount, now)
 			strata[name] = stratum
 		}
-		check, slowdownStarts = CompareLatency(strata, unevenHostLimits, slowdownStarts, time.Unix(0, 0).Add(now))
+		check, slowdownStarts = CompareLatency(strata, limits, slowdownStarts, time.Unix(0, 0).Add(now))
 		if check.Verdict == api.VerdictFail || check.Verdict == api.VerdictPass && now >= modelSoak {
 			return check.Verdict, now
 		}
@@ -98,11 +99,16 @@ func TestLatencyVerdictsOnUnevenHosts(t *testing.T) {
 	} {
 		var durations []time.Duration
 		for seed := range test.analysisCount {
-			verdict, duration := analyzeUnevenHosts(seed, test.build)
+			verdict, duration := analyzeUnevenHosts(seed, test.build, unevenHostLimits)
 			require.Equal(t, test.expected, verdict, "%s, seed %d", name, seed)
 			durations = append(durations, duration)
 		}
 		slices.Sort(durations)
 		t.Logf("%s: a verdict after a median of %s, and at most %s", name, durations[len(durations)/2], slices.Max(durations))
 	}
+}
+
+func TestKnownBugDefaultLatencyRatioFailsAHealthyBuildOnUnevenHosts(t *testing.T) {
+	verdict, _ := analyzeUnevenHosts(0, behavior{}, Limits{LatencyRatio: DefaultLatencyRatio, LatencyMargin: testLimits.LatencyMargin})
+	knownbug.Expect(t, "R36", verdict == api.VerdictFail, "both sites have the same mix of hosts and the same build, and the analysis fails")
 }
