@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"siteshift.example/siteshift/internal/agent/gate"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/protocol/gatewire"
 	"siteshift.example/siteshift/internal/protocol/resp"
@@ -18,6 +19,15 @@ import (
 )
 
 var largeCommand = resp.EncodeCommand("SET", "key", strings.Repeat("v", 64<<10))
+
+// startBulkRedisFixture runs the subtests of t's parent one at a time under the race detector. There each takes seconds
+// of the event loop's thread, which all tests share, so concurrent ones would use up each other's timeouts.
+func startBulkRedisFixture(t *testing.T) redisFixture {
+	if hasRaceDetector() {
+		return startSerialRedisFixture(t, gate.Config{})
+	}
+	return startRedisFixture(t)
+}
 
 // abandonPipeline calls interrupt, writes until a timeout, closes the connection, and calls resume.
 func (f redisFixture) abandonPipeline(interrupt, resume func()) {
@@ -87,7 +97,7 @@ func TestALargeAbandonedPipelineDoesNotStart(t *testing.T) {
 	t.Parallel()
 	for name := range new(redisFixture).listInterruptions() {
 		t.Run("after "+name, func(t *testing.T) {
-			f := startRedisFixture(t)
+			f := startBulkRedisFixture(t)
 			steps := f.listInterruptions()[name]
 			f.abandonPipeline(steps[0], steps[1])
 			f.exchange(f.dial(f.getAddress()), "PING\r\n", "+PONG\r\n")
@@ -120,17 +130,17 @@ func TestALargePipelineOfAWaitingClientRuns(t *testing.T) {
 	t.Parallel()
 	for name := range new(redisFixture).listInterruptions() {
 		t.Run("after "+name, func(t *testing.T) {
-			f := startRedisFixture(t)
+			f := startBulkRedisFixture(t)
 			steps := f.listInterruptions()[name]
 			f.completePipeline(2*gatewire.AbandonAge, steps[0], steps[1])
 		})
 	}
 	t.Run("after an election", func(t *testing.T) {
-		f := startRedisFixture(t)
+		f := startBulkRedisFixture(t)
 		f.completePipeline(2*gatewire.AbandonAge, f.startElection, f.switchPrimary)
 	})
 	t.Run("after a long cut", func(t *testing.T) {
-		f := startRedisFixture(t)
+		f := startBulkRedisFixture(t)
 		f.completePipeline(gatewire.SilenceTimeout+detectedCutDuration, f.requestCut.Lock, f.requestCut.Unlock)
 	})
 }

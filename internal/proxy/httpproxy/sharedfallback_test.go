@@ -12,6 +12,7 @@ import (
 )
 
 // Each proxy gets at most one call after the break, which cannot open its own breaker.
+// The cases are not parallel: each probes 800 paths a second over TLS, and a probe that times out costs another handshake.
 func TestProxiesFallBackOnTheFailuresThatOthersSaw(t *testing.T) {
 	const proxyCount, historyCallCount, callInterval = 40, 60, 50 * time.Millisecond
 	for name, editInventory := range map[string]func(*inventory.Inventory){
@@ -19,7 +20,6 @@ func TestProxiesFallBackOnTheFailuresThatOthersSaw(t *testing.T) {
 		"the first detector is unreachable": func(inv *inventory.Inventory) { inv.Proxies[1].Peer.Address = getRefusingAddress(t) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			var isBroken atomic.Bool
 			ridgeInstance := startInstance(t, "ridge", func(writer http.ResponseWriter, _ *http.Request) {
 				if isBroken.Load() {
