@@ -149,7 +149,7 @@ func StageRestore(ctx context.Context, inv *inventory.Inventory, credential *ide
 	if err := s.markRecordsUnverified(&backup); err != nil {
 		return backup, fmt.Errorf("%s: %w", path, err)
 	}
-	statuses, _ := s.collectStatuses(ctx, statusRequest{}) // Stopped nodes are expected to fail.
+	statuses, _ := s.collectStatuses(ctx, statusRequest{}, peerCallTimeout) // Stopped nodes are expected to fail.
 	for _, status := range statuses {
 		if status.Phase == phaseVoting {
 			return backup, fmt.Errorf("control node %s is running; stop every control node of site %s before a restore", status.Name, s.self.Site)

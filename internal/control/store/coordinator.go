@@ -8,22 +8,29 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/platform/clock"
 )
 
+var errDiskCheckTimeout = errors.New("the check of the disks has exceeded its timeout")
+
 // runCoordinator restores the site's quorum whenever this node sees no leader, until ctx ends.
 // Recovery needs a report from every node, so a fixed coordinator costs no availability.
 func (s *Store) runCoordinator(ctx context.Context) {
-	attemptIndex := 0
+	attemptIndex, diskCheckTimeout := 0, peerCallTimeout
 	var blockers blockerLog
 	for clock.Sleep(ctx, retryInterval) == nil {
 		if status, _ := s.reportStatus(ctx, &statusRequest{}); status.HasLeader {
-			attemptIndex, blockers = 0, blockerLog{}
+			attemptIndex, diskCheckTimeout, blockers = 0, peerCallTimeout, blockerLog{}
 			continue
 		}
-		plan, err := s.prepareRecovery(ctx, attemptIndex)
+		plan, err := s.prepareRecovery(ctx, attemptIndex, diskCheckTimeout)
+		if errors.Is(err, errDiskCheckTimeout) {
+			// A node reads its whole log and database, so no fixed timeout suits every disk and also notices a hung node soon.
+			diskCheckTimeout = min(2*diskCheckTimeout, catchUpTimeout)
+		}
 		if err == nil {
 			attemptIndex++
 			err = s.sendStartOrders(ctx, plan)
@@ -37,15 +44,19 @@ func (s *Store) runCoordinator(ctx context.Context) {
 // prepareRecovery collects the statuses twice. If no node changed in between, there was an instant
 // at which all of them were true. No quorum ran at that instant, so from then on no node can be
 // admitted, and a voter starts only with a ticket of the second round.
-func (s *Store) prepareRecovery(ctx context.Context, attemptIndex int) (recoveryPlan, error) {
-	first, err := s.collectStatuses(ctx, statusRequest{})
+func (s *Store) prepareRecovery(ctx context.Context, attemptIndex int, diskCheckTimeout time.Duration) (recoveryPlan, error) {
+	first, err := s.collectStatuses(ctx, statusRequest{}, peerCallTimeout)
 	if slices.ContainsFunc(first, func(status nodeStatus) bool { return status.HasLeader || status.Phase == phaseStarting }) {
 		return recoveryPlan{}, errElectionPending
 	}
 	if err != nil {
 		return recoveryPlan{}, err
 	}
-	second, err := s.collectStatuses(ctx, statusRequest{Prepare: true})
+	start := time.Now()
+	second, err := s.collectStatuses(ctx, statusRequest{Prepare: true}, diskCheckTimeout)
+	if err != nil && time.Since(start) >= diskCheckTimeout {
+		return recoveryPlan{}, fmt.Errorf("%w of %s: %w", errDiskCheckTimeout, diskCheckTimeout, err)
+	}
 	if err != nil {
 		return recoveryPlan{}, err
 	}
@@ -60,8 +71,8 @@ func (s *Store) prepareRecovery(ctx context.Context, attemptIndex int) (recovery
 }
 
 // collectStatuses returns the statuses in the order of s.nodes. A node that fails has the zero status.
-func (s *Store) collectStatuses(ctx context.Context, request statusRequest) ([]nodeStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
+func (s *Store) collectStatuses(ctx context.Context, request statusRequest, timeout time.Duration) ([]nodeStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	statuses, failures := make([]nodeStatus, len(s.nodes)), make([]error, len(s.nodes))
 	var calls sync.WaitGroup
