@@ -1,6 +1,8 @@
 package api
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"siteshift.example/siteshift/internal/domain"
@@ -82,4 +84,13 @@ type DivergentCopy struct {
 	// Address serves the data read-only after `site open`, and SetAsidePath holds it after `site rejoin`.
 	Address      string `json:"address"`
 	SetAsidePath string `json:"set_aside_path"`
+}
+
+// DescribeBlockedResources names the first resource that would not be taken over, with the number of such ones, or returns "".
+func (r TakeoverReport) DescribeBlockedResources() string {
+	blocked := slices.DeleteFunc(slices.Clone(r.Resources), func(resource ResourceTakeover) bool { return resource.Blocker == "" })
+	if len(blocked) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d of %d resources would not be taken over, such as %s: %s", len(blocked), len(r.Resources), blocked[0].Name, blocked[0].Blocker)
 }

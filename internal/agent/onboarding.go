@@ -152,11 +152,17 @@ func (r *replica) enforceAccess(ctx context.Context) error {
 		return nil
 	}
 	s.sampleMutex.Lock()
-	isClosed := r.management.Get().DirectAccess == api.DirectAccessClosed || r.unleasedSampleCount.Load() >= maxUnleasedSampleCount
+	isClosed := r.isDirectAccessClosed()
 	s.directClients.SetClosed(isClosed)
 	err := s.engine.EnforceSettings(ctx, isClosed)
 	s.sampleMutex.Unlock()
 	return errors.Join(err, s.sampleClients(ctx), r.binding.updateSubscriptions(ctx))
+}
+
+// isDirectAccessClosed is false at a site that was taken over, to whose servers the operator connects after `site open`.
+func (r *replica) isDirectAccessClosed() bool {
+	isClosed := r.management.Get().DirectAccess == api.DirectAccessClosed || r.unleasedSampleCount.Load() >= maxUnleasedSampleCount
+	return isClosed && !r.supervisor.getTunnelPolicy().Takeovers.IsDeposed()
 }
 
 func (a *agent) onboardReplica(ctx context.Context, request *api.OnboardRequest) (*api.OnboardResult, error) {

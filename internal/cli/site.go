@@ -71,6 +71,10 @@ func (p *printer) runTakeover(ctx context.Context, controls *client.Client, orde
 		result.NextAction = "if the site is only cut off, restore the link; otherwise remove the cause, and repeat the command"
 		return result, withExitCode(exitDeclined, result.GetError())
 	}
+	if reason := inspection.DescribeBlockedResources(); order.DryRun && reason != "" {
+		result.Outcome, result.Reason, result.NextAction = api.CommandDeclined, reason, "repair them, or take over the others without --dry-run"
+		return result, withExitCode(exitDeclined, result.GetError())
+	}
 	if order.DryRun {
 		return result, nil
 	}

@@ -366,12 +366,9 @@ func (c *change) hasFinalizedRecord() bool {
 
 // addUnplannedMembers gives the services, resources and jobs that the plan lacks a batch of their own.
 func (c *change) addUnplannedMembers(name string) {
-	plan, added := domain.Plan{FormatVersion: domain.PlanFormatVersion}, domain.Batch{Name: name}
+	plan, added := domain.Plan{FormatVersion: domain.PlanFormatVersion}, domain.Batch{Name: c.findUnusedBatchName(name)}
 	if c.state.Plan != nil {
 		plan = *c.state.Plan
-	}
-	for number := 2; listMembers(&plan, added.Name) != nil; number++ {
-		added.Name = fmt.Sprintf("%s-%d", name, number)
 	}
 	added.Members = c.listAllResources()
 	for _, service := range c.Inventory.Services {
@@ -396,4 +393,12 @@ func (c *change) addUnplannedMembers(name string) {
 		plan.Batches = append(slices.Clip(plan.Batches), added)
 	}
 	c.state.Plan, c.batchOfMember = &plan, nil
+}
+
+func (c *change) findUnusedBatchName(prefix string) string {
+	name := prefix
+	for number := 2; c.state.Plan != nil && listMembers(c.state.Plan, name) != nil; number++ {
+		name = fmt.Sprintf("%s-%d", prefix, number)
+	}
+	return name
 }

@@ -44,6 +44,7 @@ func (m Machine) Step(site SiteState, observation Observation) (SiteState, []Ord
 	c.recoverTakeover()
 	if c.isWriter() {
 		c.recoverFinalizedBatches()
+		c.takeOverAddedServices()
 		c.clearSeizedFinalization()
 		c.settleFinalizedBatches()
 		c.detectLostPlan()

@@ -9,6 +9,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
 )
 
@@ -70,6 +71,9 @@ func (m Machine) SubmitTakeover(site SiteState, command api.Command, report api.
 	case len(report.Blockers) > 0:
 		result.Reason, result.NextAction = joinNames(report.Blockers), "remove the cause, and repeat the command"
 		return site, result, nil
+	case command.DryRun && report.DescribeBlockedResources() != "":
+		result.Reason, result.NextAction = report.DescribeBlockedResources(), "repair them, or take over the others without --dry-run"
+		return site, result, nil
 	case command.DryRun:
 		result.Outcome, result.Reason = api.CommandDone, "the dry run found no blocker"
 		return site, result, nil
@@ -95,11 +99,12 @@ func (c *change) computeTakeoverDigest(command api.Command, actor string) string
 }
 
 func (c *change) startTakeover(command api.Command, report api.TakeoverReport) {
-	if !c.isWriter() {
+	seizesState := !c.isWriter()
+	if seizesState {
 		c.seizeState()
 	}
 	operation := c.createOperation(command)
-	operation.Result.Takeover = &report
+	operation.Result.Takeover, operation.HasEffect = &report, seizesState || len(c.state.listRunning()) > 1
 	c.endOtherOperations(operation)
 	c.enterPhase(operation, PhaseFenceSite)
 }
@@ -137,6 +142,10 @@ func (c *change) stepSiteFence(operation *Operation) {
 	case !hasResult:
 		c.reportWait(operation, "site_fence has not finished")
 	case failure != "":
+		if operation.HasEffect {
+			addWarning(operation, fmt.Sprintf("no service or resource has moved, but running commands have ended, and site %s has the migration state; "+
+				"a pause or a command that only site %s has stored is dropped", c.Site, operation.Command.Site))
+		}
 		c.stopOperation(operation, fmt.Sprintf("site_fence failed: %.*s", maxReasonLength, failure), "repair the hook, and repeat the command")
 	default:
 		c.commitTakeover(operation)
@@ -233,6 +242,31 @@ func (c *change) routeAllBatchesHere(operation *Operation) {
 		addWarning(operation, "a takeover runs no hook of a batch; do their work manually for: "+joinNames(skippedHooks))
 	}
 	c.state.Trials, c.state.Baselines, c.state.IsUnconfirmed, c.state.ConfirmedBatches = nil, nil, false, nil
+}
+
+// takeOverAddedServices gives this site those that the inventory has gained since it has taken over from the source site. No batch can advance meanwhile.
+func (c *change) takeOverAddedServices() {
+	if c.state.GetLostSite() != c.Inventory.SourceSite || c.Site != c.Inventory.TargetSite || c.state.Plan == nil ||
+		c.state.Takeover.IsRestored || c.state.IsUnconfirmed || c.state.IsFinalized {
+		return
+	}
+	isAdded := func(service inventory.Service) bool {
+		return !service.RunsAtBothSites && service.External == nil && c.findBatchOf(service.Name) == ""
+	}
+	added := domain.Batch{Name: c.findUnusedBatchName("takeover")}
+	for _, service := range c.Inventory.Services {
+		if isAdded(service) {
+			added.Members = append(added.Members, service.Name)
+		}
+	}
+	if len(added.Members) == 0 {
+		return
+	}
+	plan := *c.state.Plan
+	plan.Batches = append(slices.Clip(plan.Batches), added)
+	c.state.Plan, c.batchOfMember = &plan, nil
+	c.state.Batches[added.Name] = Batch{Weight: fullWeight, RaisedRoutingVersion: c.getNextRoutingVersion()}
+	c.logEvent(nil, "site %s serves the services that were added since its takeover: %s", c.Site, joinNames(added.Members))
 }
 
 // takeOverJobs skips one epoch, which the lost site may have granted itself after the last revocation that this site knows.

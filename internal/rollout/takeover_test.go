@@ -14,6 +14,7 @@ import (
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/inventory"
 	"siteshift.example/siteshift/internal/ownership"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // stepTakeovers models the leader's changes of the records, and the agents of a site that hears of a takeover.
@@ -119,6 +120,8 @@ func TestATakeoverThatIsDeclinedOrDryChangesNothing(t *testing.T) {
 		require.Contains(t, result.Reason, expected)
 	}
 	c.requireTakeover(api.CommandDone, api.Command{Site: north, DryRun: true})
+	c.editObservation = func(observation *Observation) { observation.Health.Replicas["orders"] = nil }
+	require.Contains(t, c.requireTakeover(api.CommandDeclined, api.Command{Site: north, DryRun: true}).Reason, "would not be taken over, such as orders")
 	require.Equal(t, before, c.sites[ridge].state)
 }
 
@@ -152,14 +155,14 @@ func TestATakeoverWaitsForItsFenceAndStopsIfThatFails(t *testing.T) {
 	c := startCluster(t, 1).loseSite()
 	c.inv.SiteFence = &inventory.SiteFence{}
 	site := c.sites[ridge]
-	for index, expected := range []api.CommandOutcome{api.CommandDeclined, api.CommandDone} {
+	for index, expected := range []api.CommandOutcome{api.CommandIncomplete, api.CommandDeclined, api.CommandDone} {
 		commandID, _ := c.submitTakeover(api.Command{Site: north}, LostSiteProbe{})
 		c.runFor(time.Second)
 		c.crashLeader(ridge)
 		c.runFor(time.Second)
 		calls := site.machine.ListFenceCalls(site.state.Migration, site.clockOffset.String())
 		require.Equal(t, []any{north, ownership.RoleFollower, domain.Weight(0)}, []any{calls[0].From, c.getRecord(ridge, "orders").Role, site.state.GetWeights()["shop"]})
-		site.hookResults[calls[0].Sequence] = []string{"exit status 1", ""}[index]
+		site.hookResults[calls[0].Sequence] = []string{"exit status 1", "exit status 1", ""}[index]
 		require.Equal(t, expected, c.waitForResult(commandID).Outcome)
 	}
 }
@@ -332,6 +335,29 @@ func TestATakeoverOfStatelessServicesMovesNoJobOnceTheLinkReturns(t *testing.T) 
 	require.Equal(t, []any{north, domain.Epoch(1)}, []any{c.effects.lastRun.ActiveSite, c.effects.lastRun.Epoch})
 	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
 	c.runUntil("the job runs at ridge", func() bool { return c.effects.lastRun.ActiveSite == ridge })
+}
+
+func TestATakeoverWhoseFenceFailsKeepsThePauseOfTheOtherSite(t *testing.T) {
+	c := startCluster(t, 1).loseSite()
+	c.inv.SiteFence = &inventory.SiteFence{}
+	c.submitCommand(north, api.Command{Kind: api.CommandPause})
+	commandID, _ := c.submitTakeover(api.Command{Site: north}, LostSiteProbe{})
+	c.runFor(time.Second)
+	site, pausedMode := c.sites[ridge], c.sites[north].state.Migration.Mode
+	require.NotEmpty(t, pausedMode)
+	site.hookResults[site.machine.ListFenceCalls(site.state.Migration, site.clockOffset.String())[0].Sequence] = "exit status 1"
+	require.Contains(t, c.waitForResult(commandID).Warnings[0], "a pause or a command that only site north has stored is dropped")
+	c.isCut = false
+	c.runFor(5 * time.Second)
+	knownbug.Expect(t, "R56", c.sites[north].state.Migration.Mode != pausedMode, "the migration is no longer paused")
+}
+
+func TestAServiceThatIsAddedAfterATakeoverIsRoutedToTheSurvivor(t *testing.T) {
+	c := startCluster(t, 1).loseSite()
+	c.requireTakeover(api.CommandDone, api.Command{Site: north})
+	c.inv.Services = append(c.inv.Services, inventory.Service{Name: "added"})
+	c.runFor(time.Second)
+	require.Equal(t, map[string]domain.Weight{"shop": 100, "accounts": 100, "takeover": 100}, c.sites[ridge].state.GetWeights())
 }
 
 func TestATakeoverStartsAJobThatIsInNoBatch(t *testing.T) {

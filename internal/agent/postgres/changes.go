@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"siteshift.example/siteshift/internal/agent/postgres/instance"
@@ -66,11 +67,27 @@ func (e *Engine) CheckStreamStart(ctx context.Context, slot string, start domain
 	if err := e.Pool.QueryRow(ctx, query, slot, int64(start)).Scan(&confirmed); err != nil {
 		return err
 	}
-	if fork := findCrossedFork(ancestors, takeovers, confirmed, start); fork != 0 {
+	if fork := e.consumers.admitStart(slot, ancestors, takeovers, confirmed, start); fork != 0 {
 		const format = "siteshift: the consumer of slot %s is at %s, but a site takeover has lost the log after %s; reconcile its data, and set its position to %[3]s"
 		return fmt.Errorf(format, slot, start, fork)
 	}
 	return nil
+}
+
+// admittedConsumers maps each slot whose consumer has started at or before a fork to the last takeover's epoch at that time.
+// That consumer reads this log, and may reconnect beyond the fork before it has confirmed anything.
+type admittedConsumers struct{ epochs sync.Map }
+
+// admitStart is findCrossedFork for the consumer of slot.
+func (a *admittedConsumers) admitStart(slot string, ancestors pgdata.History, takeovers ownership.Takeovers, confirmed, start domain.LSN) (fork domain.LSN) {
+	epoch := max(takeovers.Won.Epoch, takeovers.Lost.Epoch)
+	if admittedEpoch, _ := a.epochs.Load(slot); admittedEpoch == epoch {
+		return 0
+	}
+	if fork = findCrossedFork(ancestors, takeovers, confirmed, start); fork == 0 && findCrossedFork(ancestors, takeovers, confirmed, pgdata.NoLimit) != 0 {
+		a.epochs.Store(slot, epoch)
+	}
+	return fork
 }
 
 // findCrossedFork returns the earliest fork of a takeover that is at or after confirmed and before start, or 0. Each site keeps only

@@ -50,6 +50,7 @@ type Engine struct {
 	// Pages is set by the agent before the first change of mode, since it needs the peers.
 	Pages     *pagecheck.Checker
 	histories pgdata.HistoryCache
+	consumers admittedConsumers
 	barrier   *barrier.Barrier
 	streams   *replication.Streams
 	Retention *retention.Manager
