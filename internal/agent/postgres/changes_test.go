@@ -61,7 +61,9 @@ func TestAConsumerThatHasStartedBeforeTheForkMayReconnectBeyondIt(t *testing.T) 
 	const fork = domain.LSN(0x1000)
 	var consumers admittedConsumers
 	ancestors, takeovers := pgdata.History{{Timeline: 2, LSN: fork}}, ownership.Takeovers{Won: ownership.TakeoverMark{Epoch: domain.EraSize + 11}}
-	admitStart := func(slot string, start domain.LSN) domain.LSN { return consumers.admitStart(slot, ancestors, takeovers, fork-8, start) }
+	admitStart := func(slot string, start domain.LSN) domain.LSN {
+		return consumers.admitStart(slot, ancestors, takeovers, fork-8, start)
+	}
 	require.Equal(t, []domain.LSN{fork, fork, 0, 0, fork},
 		[]domain.LSN{admitStart("feed", fork+8), admitStart("feed", fork+8), admitStart("feed", fork), admitStart("feed", fork+8), admitStart("other", fork+8)})
 	ancestors, takeovers.Won.Epoch = append(ancestors, domain.Position{Timeline: 11, LSN: 2 * fork}), 3*domain.EraSize+21
