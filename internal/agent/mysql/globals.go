@@ -211,7 +211,14 @@ func (e *Engine) persistChangedGlobals(ctx context.Context) error {
 			err = errors.Join(err, running.runStatements(ctx, "RESET PERSIST "+name))
 		}
 	}
-	if err = errors.Join(err, running.setVariables(ctx, "PERSIST_ONLY", values)); isServerError(err) {
+	err = errors.Join(err, running.setVariables(ctx, "PERSIST_ONLY", values))
+	// A start applies them in the order of their assignment, and limits the capacity to the maximum that it has by then.
+	const capacityName = "innodb_io_capacity"
+	capacity, _ := strconv.ParseUint(values[capacityName], 10, 64) // It is 0 if it has not changed.
+	if previous, _ := strconv.ParseUint(running.Defaults[capacityName], 10, 64); capacity > previous {
+		err = errors.Join(err, running.setVariables(ctx, "PERSIST_ONLY", map[string]string{capacityName: values[capacityName]}))
+	}
+	if isServerError(err) {
 		slog.Error("the detached server will lack some values of SET GLOBAL", "resource", e.Resource.Name, "error", err)
 		return nil
 	}

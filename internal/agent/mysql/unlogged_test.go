@@ -276,7 +276,7 @@ func TestARenamedTableKeepsItsCounterAndADetachKeepsGlobalValues(t *testing.T) {
 	first.runStatements(client, `CREATE TABLE a (id serial); CREATE TABLE b (id serial); BEGIN; INSERT INTO a VALUES (), (); INSERT INTO b VALUES (); ROLLBACK;
 		RENAME TABLE a TO c, c TO d; ALTER TABLE b RENAME TO e`)
 	first.runStatements(client, "SET PERSIST time_zone = '+09:00', sql_mode = 'ANSI_QUOTES', event_scheduler = OFF; SET GLOBAL wait_timeout = 777")
-	first.runStatements(client, "SET GLOBAL character_set_server = latin1")
+	first.runStatements(client, "SET GLOBAL character_set_server = latin1; SET GLOBAL innodb_io_capacity_max = 40000; SET GLOBAL innodb_io_capacity = 30000")
 	_, err := first.Seal(first.getContext())
 	require.NoError(t, err)
 	second.lead(2, first)
@@ -286,6 +286,7 @@ func TestARenamedTableKeepsItsCounterAndADetachKeepsGlobalValues(t *testing.T) {
 	require.NoError(t, os.WriteFile(second.getPath(optionFileName), []byte("[mysqld]\ncollation-server = "+second.server.Load().Defaults["collation_server"]+"\n"), 0o600))
 	second.release(true)
 	require.Equal(t, "latin1 latin1_swedish_ci", second.readValue("SELECT CONCAT_WS(' ', @@global.character_set_server, @@global.collation_server)"))
+	require.Equal(t, "30000", second.readValue("SELECT @@global.innodb_io_capacity"))
 	require.Equal(t, "+09:00 ANSI_QUOTES OFF 777 1", second.readValue(
 		"SELECT CONCAT_WS(' ', @@global.time_zone, @@global.sql_mode, @@global.event_scheduler, @@global.wait_timeout, @@global.max_join_size > 5)"))
 }
