@@ -116,4 +116,4 @@ That machine had seven slots: two large labs and a minimal one, where six large 
 With these rules a run took 2,554 s, with an almost empty build cache and 5 to 28% steal time during the labs. Every lab passed, and two package tests failed (bugs/C35, and the order of two rows in the test of L101).
 The package tests had left no core idle, so six packages now run at once instead of ten. The stages of packages precede the labs, so that such a failure shows within a quarter of an hour.
 
-The rolling upgrade from 8fd8432b and the opening of its stored data passed once at e2f417cc, with `latestRelease` changed by hand. CI still starts from cc449ca and d60c6e8.
+The rolling upgrade from 8fd8432b and the opening of its stored data passed once at e2f417cc, with `latestRelease` changed by hand. CI now [covers them](upgrades.md).
