@@ -268,6 +268,17 @@ func TestASurvivorThatLosesItsStoreRecoversWithoutTheLostSite(t *testing.T) {
 	}
 }
 
+func TestASurvivorThatHasLostItsStoreAndRestartedItsAgentsCanTakeOver(t *testing.T) {
+	s := newSimulation(1)
+	s.setLinkCut(true)
+	s.replaceRecord("ridge", ownership.NewRecord(false))
+	for _, m := range s.listMachines("ridge") {
+		m.startAgent()
+	}
+	s.runFor(time.Minute)
+	knownbug.Expect(t, "H195", !s.takeOver("ridge"), "the record cannot be verified without the lost site")
+}
+
 func TestTwoSitesThatTakeEachOtherOverShareNoEra(t *testing.T) {
 	follower := ownership.Record{FormatVersion: ownership.RecordFormatVersion, Role: ownership.RoleFollower, Initialized: true}
 	atSource, err := follower.Apply(ownership.Transition{Kind: ownership.TakeOver, Generation: 1, IsSourceSite: true})

@@ -42,8 +42,8 @@ Package `scriptmemory` lists the digests and reads the texts. A text counts only
 The agent imports the scripts at the adoption, once a second, and at a handoff's preflight and seal, if `INFO memory` shows a change or a client has called an unknown digest. From then on they count as loaded through a proxy.
 
 - **Tests:** those of `scriptimport_test.go`. They passed on Redis 7.0.15, 7.2.11, 7.4.7 and 8.8.0, and on Valkey 9.1.
-- **Cost:** one `INFO memory` a second for each primary, and one in the seal. A change of the scripts costs about five system calls for each. Scripts that no client has called through a proxy fill at most half of the gate's cache,
-  so that generated ones evict nothing, and a server with over 16,384 is not read. After a direct `SCRIPT FLUSH` and load, a script with a prefix gets `NOSCRIPT` through a proxy for up to a second.
+- **Cost:** one `INFO memory` a second for each primary, and one in the seal. A change of the scripts costs about five system calls for each. Few scripts that no client has called through a proxy are imported ([D117](D117-unused-scripts.md)),
+  and a server with over 16,384 is not read. After a direct `SCRIPT FLUSH` and load, a script with a prefix gets `NOSCRIPT` through a proxy for up to a second.
 - **What failed:** the first version remembered the server's number of scripts from before its own loads. A flush and a new load restored that number, and the prefixed text stayed missing.
 
 **Left of L102:** a call within a second of the direct load (`TestAScriptThatIsCalledJustAfterItsDirectLoadCannotKeepAWriteFromTheReplicas`), and a library that was loaded directly since the last promotion.

@@ -38,8 +38,8 @@ func TestAHandoffKeepsTheScriptsThatWereLoadedDirectly(t *testing.T) {
 	p := startDataPair(t, "")
 	scripts := []string{"", "return #redis.call('SCAN', 0)", "return '\x00'"}
 	// The sizes cover each header of a string, and the number leaves the table in a rehash.
-	for index := range 260 {
-		scripts = append(scripts, fmt.Sprintf("return %d%s", index, strings.Repeat(" ", 1<<(index%18)/(1+index/18))))
+	for index := range 66 {
+		scripts = append(scripts, fmt.Sprintf("return %d%s", index, strings.Repeat(" ", 1<<(index%17)/(1+index/17*8))))
 	}
 	digests := p.loadScriptsDirectly(scripts...)
 	for range 2 {
@@ -69,7 +69,7 @@ func TestAHandoffKeepsACalledScriptBesideMoreDirectScriptsThanItCarries(t *testi
 	p.runInSession(1000, append(calls, []string{"SCRIPT", "EXISTS", session.HashScript("never loaded")})...)
 	p.switchPrimary(ownership.FirstEpoch + 1)
 	require.Equal(t, "2", p.runInSession(1000, calls...).GetText())
-	require.Less(t, len(p.primary.Driver.Scripts.ListScripts()), 2100, "the cache has room for the scripts of the gate's clients")
+	require.Len(t, p.primary.Driver.Scripts.ListScripts(), 128+len(calls), "few unused scripts are carried")
 }
 
 func TestAScriptFromBeforeTheAdoptionCannotKeepAWriteFromTheReplicas(t *testing.T) {

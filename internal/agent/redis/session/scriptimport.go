@@ -50,11 +50,11 @@ func (c *ScriptCache) takeUnknownDigests() []string {
 	return slices.Collect(maps.Keys(c.unknownDigests))
 }
 
-// hasSpareCapacity leaves half of the limits to the scripts that clients use through the gate, since an eviction makes their sessions immovable.
-func (c *ScriptCache) hasSpareCapacity() bool {
+// isWithinLimits reports whether the cache would have at most maxCount scripts and maxSize bytes with a further one of addedSize.
+func (c *ScriptCache) isWithinLimits(addedSize, maxCount, maxSize int) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return len(c.scripts) < maxScriptCount/2 && c.totalSize < maxTotalScriptSize/2
+	return len(c.scripts) < maxCount && c.totalSize+addedSize <= maxSize
 }
 
 // ImportScripts adds the scripts of the server process pid that were loaded directly. If its memory is unreadable, it adds only those
@@ -68,7 +68,9 @@ func (d *Driver) ImportScripts(ctx context.Context, pid int) error {
 	}
 	inventory := scriptInventory{pid: pid, count: info.Item("Memory", "number_of_cached_scripts"), totalSize: info.Item("Memory", "used_memory_scripts_eval")}
 	calledDigests := slices.DeleteFunc(d.Scripts.takeUnknownDigests(), func(digest string) bool { return d.Scripts.TranslateDigest(digest) != "" })
-	if inventory.count == "0" || len(calledDigests) == 0 && (inventory == d.scriptImport.inventory || !d.Scripts.hasSpareCapacity()) {
+	// Clients that generate scripts change the inventory all the time.
+	hasGeneratedScripts := !d.Scripts.isWithinLimits(0, maxScriptCount/4, maxTotalScriptSize)
+	if inventory.count == "0" || len(calledDigests) == 0 && (inventory == d.scriptImport.inventory || hasGeneratedScripts) {
 		return nil
 	}
 	source := scriptSource{client: d.AdminClient}
@@ -94,10 +96,12 @@ func (d *Driver) ImportScripts(ctx context.Context, pid int) error {
 }
 
 func (d *Driver) importListedScripts(ctx context.Context, source *scriptSource, calledDigests []string) error {
+	hasRoom := d.Scripts.isWithinLimits(0, maxUnusedScriptCount, maxUnusedScriptSize)
 	for index, digest := range slices.AppendSeq(slices.Clone(calledDigests), maps.Keys(source.locations)) {
 		isCalled, translated := index < len(calledDigests), d.Scripts.TranslateDigest(digest)
+		isUnused := translated == "" && !isCalled
 		// A known script lacks its prefixed text if a direct client has flushed the scripts and loaded it again.
-		if source.locations[translated] != 0 || translated == "" && !isCalled && !d.Scripts.hasSpareCapacity() {
+		if source.locations[translated] != 0 || isUnused && !hasRoom {
 			continue
 		}
 		script, isFound, err := source.readText(ctx, digest)
@@ -106,6 +110,11 @@ func (d *Driver) importListedScripts(ctx context.Context, source *scriptSource, 
 		}
 		if !isFound || !isCalled && strings.Contains(script, prefixEnd) {
 			continue
+		}
+		if isUnused {
+			if hasRoom = d.Scripts.isWithinLimits(len(script), maxUnusedScriptCount, maxUnusedScriptSize); !hasRoom {
+				continue
+			}
 		}
 		// The next EVALSHA names the text with the prefix.
 		if prefixed := d.Scripts.getPrefix().RewriteScript(script); prefixed != script {

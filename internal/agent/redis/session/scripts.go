@@ -18,6 +18,10 @@ const (
 	maxScriptCount     = 4096
 	maxScriptSize      = 1 << 20
 	maxTotalScriptSize = 8 << 20
+	// Scripts that no client has used through the gate are added only below these limits, since most of a large number are generated
+	// and never called again. They are in addition to the others, whose eviction makes sessions immovable.
+	maxUnusedScriptCount = 128
+	maxUnusedScriptSize  = 256 << 10
 )
 
 // ScriptCache holds the Lua scripts that clients have loaded into one server. Redis neither
@@ -50,7 +54,7 @@ func (c *ScriptCache) AddScript(script string) {
 	}
 	c.indexScriptLocked(script)
 	c.scripts, c.totalSize = append(c.scripts, script), c.totalSize+len(script)
-	for len(c.scripts) > maxScriptCount || c.totalSize > maxTotalScriptSize {
+	for len(c.scripts) > maxScriptCount+maxUnusedScriptCount || c.totalSize > maxTotalScriptSize+maxUnusedScriptSize {
 		c.isIncomplete.Store(true)
 		delete(c.texts, c.scripts[0])
 		delete(c.digests, HashScript(c.scripts[0]))

@@ -12,7 +12,7 @@ import (
 )
 
 func TestASessionWhoseScriptIsNotCarriedCannotMove(t *testing.T) {
-	for script, addedCount := range map[string]int{"return": maxScriptCount, strings.Repeat(" ", maxScriptSize): 0} {
+	for script, addedCount := range map[string]int{"return": maxScriptCount + maxUnusedScriptCount, strings.Repeat(" ", maxScriptSize): 0} {
 		var server Driver
 		s, err := server.createSession(t.Context(), driver.Endpoints{}, nil)
 		require.NoError(t, err)
