@@ -58,7 +58,7 @@ func (c *change) finishDryRun(operation *Operation) {
 // undoRestrictedWait undoes a cutover that has moved nothing and waits for a long transaction, once a pause or the calendar
 // forbids a step. That wait can last for hours. The batch keeps the weight of its last stage.
 func (c *change) undoRestrictedWait(operation *Operation) bool {
-	hasArrival := slices.ContainsFunc(operation.Transfers, func(transfer Transfer) bool { return !transfer.ArrivedAt.IsZero() })
+	hasArrival := slices.ContainsFunc(operation.Transfers, func(transfer Transfer) bool { return transfer.AttemptCount > 0 && !transfer.ArrivedAt.IsZero() })
 	index := slices.IndexFunc(operation.Transfers, func(transfer Transfer) bool { return transfer.HasLongTransaction })
 	if hasArrival || index < 0 || operation.Command.DryRun {
 		return false

@@ -92,6 +92,20 @@ func TestARestrictionEndsTheWaitOfACutoverForATransaction(t *testing.T) {
 	}
 }
 
+func TestAPauseEndsTheWaitOfACutoverWhoseBatchHasAResourceAtTheTargetAlready(t *testing.T) {
+	c := startClusterAt(t, 5)
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandHandoff, Resource: "carts", Site: ridge})
+	command := buildAdvance("shop", fullWeight)
+	c.hasLongTransaction, command.TransactionTimeout = true, new(time.Hour)
+	commandID := c.submitCommand(north, command)
+	c.runFor(time.Minute)
+	c.requireOutcome(api.CommandDone, api.Command{Kind: api.CommandPause})
+	c.runFor(10 * time.Second)
+	c.hasLongTransaction = false
+	require.Equal(t, api.CommandAborted, c.waitForResult(commandID).Outcome)
+	require.Equal(t, []domain.Site{north, ridge}, []domain.Site{c.getOwner("orders"), c.getOwner("carts")})
+}
+
 func TestAdvanceStopsWhenItsWindowClosesAndAFailedAnalysisStillRollsBack(t *testing.T) {
 	for _, expected := range []api.CommandOutcome{api.CommandIncomplete, api.CommandAborted} {
 		c := startCluster(t, 1)
