@@ -35,6 +35,9 @@ func (r *replica) startHandoffRun(ctx context.Context, order ownership.HandoffOr
 	if order.IsReturn {
 		ctx = budget.WithUrgency(ctx)
 	}
+	if !order.DryRun {
+		r.gate.SetWaitsForSessions(!order.TerminateStragglers)
+	}
 	run.orderLifetime, run.cancel = context.WithCancel(ctx)
 	run.rendezvous = r.supervisor.joinRendezvous(run.orderLifetime, order)
 	go r.replaceSlowTarget(run.orderLifetime)

@@ -120,6 +120,8 @@ func TestAdvisoryLocksHaveOneHolder(t *testing.T) {
 		f.connect("SELECT pg_advisory_lock(6)")
 		f.connectTo(servers[0].SocketURL, "SELECT pg_advisory_lock(6)")
 		f.getPrimary().BeginHandoff(true)
+		f.getPrimary().BeginHandoff(false) // This order is declined, since the first one runs.
+		f.getPrimary().EndHandoff(false)
 		require.ErrorContains(t, f.drain(testTimeout), "another connection")
 		require.Len(t, f.getPrimary().EndHandoff(false), 1)
 	})

@@ -37,12 +37,19 @@ func newHandoffReport(waitsForSessions bool) *handoffReport {
 }
 
 // BeginHandoff starts the report that EndHandoff returns. If waitsForSessions is set, a session that it would
-// be unsafe to close prevents the drain. The calls of orders that overlap may nest.
+// be unsafe to close prevents the drain. The calls of orders that overlap may nest, and the later ones change nothing.
 func (g *Gate) BeginHandoff(waitsForSessions bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.orderCount++
-	if running := g.report.Load(); running == nil || running.waitsForSessions != waitsForSessions {
+	g.report.CompareAndSwap(nil, newHandoffReport(waitsForSessions))
+}
+
+// SetWaitsForSessions repeats the argument of BeginHandoff once an order runs, which may have waited for another.
+func (g *Gate) SetWaitsForSessions(waitsForSessions bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if running := g.report.Load(); running != nil && running.waitsForSessions != waitsForSessions {
 		g.report.Store(newHandoffReport(waitsForSessions))
 	}
 }
