@@ -1,12 +1,14 @@
 package ownership
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 // followLag returns the first failure of a handoff whose lag of 100 MB changes by step in each window, and its time.
@@ -36,4 +38,9 @@ func TestAReturnThatCannotCatchUpOffersAThrottleWhichWaitsWhileTheLagFalls(t *te
 	require.GreaterOrEqual(t, elapsed, MaxPreparationDuration)
 	_, elapsed = followLag(throttled, 100_000)
 	require.Less(t, elapsed, catchUpTimeout)
+}
+
+func TestKnownBugAReturnIsDeclinedWhileTheLogExceedsTheRateOfTheLink(t *testing.T) {
+	failure, _ := followLag(HandoffOrder{IsReturn: true}, 100_000)
+	knownbug.Expect(t, "T40", strings.Contains(failure, "the lag is not falling"), "the return is declined")
 }

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +33,27 @@ func TestACutoverWhoseBacklogDivergesIsUndoneAndARollbackIsNot(t *testing.T) {
 	c.requireOutcome(api.CommandDone, buildAdvance("shop", 100))
 	c.requireOutcome(api.CommandDone, buildRollback("shop", 0))
 	require.False(t, returns[1].IsUrgent || returns[1].AwaitsDrain)
+}
+
+// With the bound on the detection in package demand, this bounds the clients' wait until the undo holds their writes.
+func TestTheUndoOfADivergingBacklogIsOrderedAtOnceAndWaitsForNothing(t *testing.T) {
+	c := startClusterAt(t, 20)
+	var divergedAt time.Time
+	c.editResult = func(order Order, result *ownership.HandoffResult) {
+		if order.ID.Resource == "orders" && !order.Handoff.IsReturn {
+			result.IsDiverging, divergedAt = true, c.now
+		}
+	}
+	c.submitCommand(north, buildAdvance("shop", 100))
+	isUndo := func(handoff *modelHandoff) bool {
+		return handoff.order.ID.Resource == "orders" && handoff.order.Handoff.IsReturn
+	}
+	c.runUntil("the undo is ordered", func() bool { return slices.ContainsFunc(c.handoffs, isUndo) })
+	undo := c.handoffs[slices.IndexFunc(c.handoffs, isUndo)].order.Handoff
+	// The result, the new generation at each site and the order take one step of the model each.
+	require.LessOrEqual(t, c.now.Sub(divergedAt), 4*tickInterval)
+	require.False(t, undo.AwaitsTransactions || undo.AwaitsBatch())
+	require.LessOrEqual(t, undo.Rendezvous.Timeout, ownership.ReturnPreparationTimeout)
 }
 
 func TestTheResultOfAMoveIsAwaitedLongerOnlyAfterABacklogWasSeen(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestAnOverloadOutlastsTheDeschedulingOfItsGate(t *testing.T) {
@@ -18,4 +20,12 @@ func TestAnOverloadOutlastsTheDeschedulingOfItsGate(t *testing.T) {
 			require.Equal(t, isAboveCapacity && model == modelPoisson, overload != "", "model %d at %.0f/s: %s", model, rate, overload)
 		}
 	}
+}
+
+func TestKnownBugAnOverloadIsMissedIfItsClientsHaveNeverPaused(t *testing.T) {
+	result := simulate(scenario{
+		model: modelPeriodic, sessionCount: 200, getRate: holdConstant(4500), getCapacity: holdConstant(3000), measuredFrom: 20 * time.Second,
+	})
+	require.Greater(t, result.actualBefore, 5*time.Second)
+	knownbug.Expect(t, "T37", !result.before.HasBacklog(), "the gate finds no backlog, so a cutover is not declined")
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestEachChangeOfPrimaryDoublesTheCooldownAndLongWaitsOnlyShortenIt(t *testing.T) {
@@ -66,4 +67,11 @@ func TestStolenTimeThatComesAndGoesMovesNoPrimaryWhoseCallersWaitBriefly(t *test
 		s.runFor(minStolenDuration + leaveLimit)
 		require.Equal(t, 1, s.moveCount)
 	})
+}
+
+func TestKnownBugAPrimaryStaysOnASlowHostWhileItsClientsWaitInTheirPools(t *testing.T) {
+	var cooldown Cooldown
+	cooldown.ObserveRoute(0, domain.Route{Site: "north", Epoch: 1})
+	cooldown.ObserveRoute(time.Hour, domain.Route{Site: "north", Epoch: 2})
+	knownbug.Expect(t, "T48", !cooldown.AllowsMove(time.Hour+3*time.Minute, 900*time.Millisecond, 0), "calls of 0.9 s each end no cooldown")
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 const (
@@ -325,31 +327,37 @@ func TestRequestsThatOnlyComputeGetAQuarterOfTheLimitWithoutLossOfGoodput(t *tes
 	require.Greater(t, s.answeredCount, 10*capacity/4*98/100)
 }
 
-func TestAFirstBurstOfExpensiveQueriesLeavesTheAgentAShareOfItsCore(t *testing.T) {
-	policy := Policy{BaseLimit: 16, SlowDuration: testPolicy.SlowDuration, IsParallel: true}
-	for _, work := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond} {
-		f := newQueueFixture(policy)
-		remainingWork, maxRunningCount := map[*Ticket]time.Duration{}, 0
-		for range 200 {
-			ticket := f.createTicket()
-			remainingWork[ticket] = work
-			f.Admit(ticket, Request{ArrivedAt: f.now}, f.now)
-		}
-		for startedAt := f.now; len(remainingWork) > 0; {
-			require.Less(t, f.now.Sub(startedAt), 210*work, "the core has been idle")
-			running := slices.DeleteFunc(slices.Collect(maps.Keys(remainingWork)), func(ticket *Ticket) bool { return ticket.state == stateWaiting })
-			f.now, maxRunningCount = f.now.Add(TickInterval), max(maxRunningCount, len(running))
-			for _, ticket := range running {
-				if remainingWork[ticket] -= TickInterval / time.Duration(len(running)); remainingWork[ticket] <= 0 {
-					delete(remainingWork, ticket)
-					f.Finish(ticket, f.now)
-				}
-			}
-			f.Tick(f.now)
-			for _, suspect := range f.TakeSuspects() {
-				f.ObserveComputing(suspect, true, f.now)
-			}
-		}
-		require.LessOrEqual(t, maxRunningCount, 2*policy.BaseLimit, work)
+// runBurstOnOneCore returns the greatest number of 200 first queries, which each compute for work, that run at a time.
+func runBurstOnOneCore(t *testing.T, work time.Duration) (maxRunningCount int) {
+	const queryCount = 200
+	f, remainingWork := newQueueFixture(Policy{BaseLimit: 16, SlowDuration: testPolicy.SlowDuration, IsParallel: true}), map[*Ticket]time.Duration{}
+	for range queryCount {
+		ticket := f.createTicket()
+		remainingWork[ticket] = work
+		f.Admit(ticket, Request{ArrivedAt: f.now}, f.now)
 	}
+	for startedAt := f.now; len(remainingWork) > 0; {
+		require.Less(t, f.now.Sub(startedAt), queryCount*work*21/20, "the core has been idle")
+		running := slices.DeleteFunc(slices.Collect(maps.Keys(remainingWork)), func(ticket *Ticket) bool { return ticket.state == stateWaiting })
+		f.now, maxRunningCount = f.now.Add(TickInterval), max(maxRunningCount, len(running))
+		for _, ticket := range running {
+			if remainingWork[ticket] -= TickInterval / time.Duration(len(running)); remainingWork[ticket] <= 0 {
+				delete(remainingWork, ticket)
+				f.Finish(ticket, f.now)
+			}
+		}
+		f.Tick(f.now)
+		for _, suspect := range f.TakeSuspects() {
+			f.ObserveComputing(suspect, true, f.now)
+		}
+	}
+	return maxRunningCount
+}
+
+func TestAFirstBurstOfExpensiveQueriesLeavesTheAgentAShareOfItsCore(t *testing.T) {
+	require.LessOrEqual(t, runBurstOnOneCore(t, 150*time.Millisecond), 24)
+}
+
+func TestKnownBugABurstOfLongQueriesStarvesAnAgentOfOrdinaryPriority(t *testing.T) {
+	knownbug.Expect(t, "H127", runBurstOnOneCore(t, time.Second) > 40, "over 40 processes share the agent's core")
 }

@@ -14,6 +14,7 @@ import (
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
 	"siteshift.example/siteshift/internal/lab/testserver"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 const (
@@ -135,29 +136,38 @@ func TestAPromotionInstallsTheRelationsAsTheyWereAtTheSeal(t *testing.T) {
 	require.Empty(t, source.planTransfer().ListNames())
 }
 
-func TestACatchUpLeavesTheHoldOnlyTheChangesOfAShortPass(t *testing.T) {
-	t.Parallel()
+// countFinalBlocks returns the blocks that the hold has to send, if the clients change changeRatio of the pages as fast as those are sent.
+func countFinalBlocks(t *testing.T, changeRatio float64) (finalBlockCount int) {
 	source := newTestServer(t, testserver.StartPostgres(t, "autovacuum=off"))
 	source.executeSQL("CREATE UNLOGGED TABLE pages WITH (fillfactor = 10) AS SELECT id, 0 AS version, repeat('x', 900) FROM generate_series(1, 2000) AS id")
 	transfer := source.planTransfer()
-	// The clients change half as many pages as are sent, among those that the target has.
 	send := func(_ context.Context, message *api.UnloggedPages) error {
 		for _, file := range message.Files {
-			_, err := source.admin.Exec(t.Context(), "UPDATE pages SET version = version + 1 WHERE id - 1 = ANY ($1::int8[])", file.Blocks[:len(file.Blocks)/2])
+			_, err := source.admin.Exec(t.Context(), "UPDATE pages SET version = version + 1 WHERE id - 1 = ANY ($1::int8[])", file.Blocks[:int(changeRatio*float64(len(file.Blocks)))])
 			require.NoError(t, err)
 		}
 		return nil
 	}
 	require.NoError(t, transfer.CatchUp(t.Context(), send))
-	var finalBlockCount int
 	require.NoError(t, transfer.SendChanges(t.Context(), func(_ context.Context, message *api.UnloggedPages) error {
 		for _, file := range message.Files {
 			finalBlockCount += len(file.Blocks)
 		}
 		return nil
 	}, true))
+	return finalBlockCount
+}
+
+func TestACatchUpLeavesTheHoldOnlyTheChangesOfAShortPass(t *testing.T) {
+	t.Parallel()
+	finalBlockCount := countFinalBlocks(t, 0.5)
 	require.Positive(t, finalBlockCount)
 	require.LessOrEqual(t, finalBlockCount, blocksPerMessage)
+}
+
+func TestKnownBugTheHoldSendsATableThatChangesAsFastAsItIsSent(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "T47", countFinalBlocks(t, 1) > 1000, "the hold has to send most of the table")
 }
 
 func TestNoStatementWaitsForATransferBetweenItsPasses(t *testing.T) {
