@@ -9,6 +9,7 @@
 - **Still open.** A request that the queue does not refuse has no deadline there. A cutover is declined while ordinary requests wait for 2.5 s, but expensive ones that wait for their turn do not count.
 
 An order whose result is lost is charged its 2.5 s of holds, although it can defer long transactions for 1.25 s more. Charging 3.75 s would leave no retry 2.6 s after the order, so that the loss of a control leader
-would undo a whole batch. The same agent therefore charges the next order the excess ([T58](T58-failover-of-a-silent-agent-is-undercharged.md)). If the lost order has moved the resource, the undo's agent does not know of it.
+would undo a whole batch. The same agent therefore charges the next order the excess ([T58](T58-failover-of-a-silent-agent-is-undercharged.md)). If the lost order has moved the resource, the undo's agent needs that figure too.
+The source's status carries it from the seal on, and the new primary charges it in the same way (`TestAnUndoIsChargedTheDeferralOfAMoveWhoseResultWasLost`). A source of 8fd8432b sends none.
 
 That a hold of 4 s prevents an undo and one of 6 s does not is intended. The first still keeps the limit, and the return is repeated later. After the second, only the batch's consistency is left to restore.

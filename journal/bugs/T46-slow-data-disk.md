@@ -14,4 +14,11 @@
 - **Fix:** A process that sleeps in `fsync` or `fdatasync` waits for the disk. That needs the permission to trace it.
 - **Test:** `TestAnInterruptibleFlushIsAWaitForTheDisk`.
 - **Cost:** One more file is read for each sleeping process of a server that has missed a ping.
-- **Left:** With flushes of 1.5 s, the one promotion stops writes for 12 s. A rollback is never declined for its predicted stall.
+
+## The promotion itself
+
+- **Symptom:** With flushes of 1.5 s, the one promotion still stopped writes for 12 s.
+- **Fix:** A return waits up to 833 ms for the target's test flush, of which six make 5 s. While every one takes longer, the return is declined and repeated, and can [change its target](H128-one-member-undoes-a-batch.md). `--throttle-writes` accepts the stall.
+  In the tester's script, the longest time without a write is now 0.03 s.
+- **Test:** `TestAPromotionBeyondTheStallLimitDeclinesAReturnUnlessItThrottlesWrites`.
+- **Cost:** Such a batch stays split until a disk recovers. A target of 8fd8432b reports at most 300 ms, and is never declined. Flushes just below the limit can still exceed 5 s with the hold.
