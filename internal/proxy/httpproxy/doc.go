@@ -32,7 +32,7 @@
 //
 // Each call draws two of the equally healthy instances or peers, and takes the one with fewer unanswered calls from this proxy.
 // If one has lately taken over four times as long as the other, and over 80 ms, the counts are weighted by latency.
-// The faster one's latency is then at least the time for which it has had open calls without a pause.
+// The faster one's latency is then at least the time that its open calls would need, at its rate since it last had none.
 //
 // A proxy sends to four proxies of the other site, and to eight more while those are ejected. If all twelve are, it probes the others one at a time.
 // A peer never forwards a call: it refuses, and the sender spills it. For that, and for a gRPC instance that refuses a stream,

@@ -83,9 +83,9 @@ func (u *upstream) isLessLoadedThan(other *upstream) bool {
 	load, otherLoad := time.Duration(u.openCallCount.Load()+1), time.Duration(other.openCallCount.Load()+1)
 	latency, otherLatency := u.latency.getMean(), other.latency.getMean()
 	// A mean omits the calls that have not ended, so an upstream that is stuck would look fast, and attract ever more.
-	// The time for which it has been busy therefore cancels its advantage. That time is no disadvantage: a long poll has it too.
+	// The time that its open calls need therefore cancels its advantage. That time is no disadvantage: a long poll has it too.
 	if higherLatency := max(latency, otherLatency); higherLatency > slowRatio*min(latency, otherLatency) {
-		latency, otherLatency = max(latency, u.getBusyDuration()), max(otherLatency, other.getBusyDuration())
+		latency, otherLatency = max(latency, u.estimateDrainTime()), max(otherLatency, other.estimateDrainTime())
 		if higherLatency > slowRatio*min(latency, otherLatency) {
 			return load*min(latency, higherLatency) < otherLoad*min(otherLatency, higherLatency)
 		}
@@ -93,12 +93,10 @@ func (u *upstream) isLessLoadedThan(other *upstream) bool {
 	return load < otherLoad
 }
 
-// getBusyDuration returns the time for which u has had open calls without a pause.
-func (u *upstream) getBusyDuration() time.Duration {
-	if u.openCallCount.Load() == 0 {
-		return 0
-	}
-	return time.Duration(getUptime() - u.busySince.Load())
+// estimateDrainTime returns the time in which u would end its open calls, at its rate since it last had none.
+func (u *upstream) estimateDrainTime() time.Duration {
+	interval := time.Duration((getUptime() - u.busySince.Load()) / (u.endedCallCount.Load() + 1))
+	return time.Duration(u.openCallCount.Load()) * min(interval, time.Minute)
 }
 
 func (g upstreamGroup) hasUsableUpstream() bool {

@@ -62,15 +62,19 @@ func TestAnUpstreamWhoseCallsDoNotEndIsNotTakenForFast(t *testing.T) {
 	const latency = int64(2 * time.Second)
 	for name, c := range map[string]struct {
 		stuckOpenCount, answeringOpenCount int32
+		endedCallCount                     int64
 		expectedAnsweringCount             int
 	}{
-		"more open calls":  {stuckOpenCount: 10, answeringOpenCount: 1, expectedAnsweringCount: 1000},
-		"a single one":     {stuckOpenCount: 1, expectedAnsweringCount: 1000},
-		"a few long polls": {stuckOpenCount: 2, answeringOpenCount: 3},
+		"more open calls":                       {stuckOpenCount: 10, answeringOpenCount: 1, expectedAnsweringCount: 1000},
+		"a single one":                          {stuckOpenCount: 1, expectedAnsweringCount: 1000},
+		"a few long polls":                      {stuckOpenCount: 2, answeringOpenCount: 3},
+		"some fast calls beside the stuck ones": {stuckOpenCount: 10, answeringOpenCount: 1, endedCallCount: 300, expectedAnsweringCount: 1000},
+		"many fast calls beside a long poll":    {stuckOpenCount: 1, endedCallCount: 6000},
 	} {
 		stuck, answering, now := &upstream{}, &upstream{}, getUptime()
 		stuck.openCallCount.Store(c.stuckOpenCount)
 		stuck.busySince.Store(now - int64(time.Minute))
+		stuck.endedCallCount.Store(c.endedCallCount)
 		answering.openCallCount.Store(c.answeringOpenCount)
 		answering.busySince.Store(now)
 		answering.latency.recordCall(now-int64(time.Minute), now-int64(time.Minute))

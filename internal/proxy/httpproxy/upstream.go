@@ -97,9 +97,9 @@ type upstream struct {
 	outlierExpiry atomic.Int64
 	// openCallCount is the number of calls that await their response header, and of open tunnels to an instance.
 	openCallCount atomic.Int32
-	// busySince is the start of the last call that found no other one open.
-	busySince atomic.Int64
-	latency   latencyEstimate
+	// busySince is the start of the last call that found no other one open, and endedCallCount counts from then.
+	busySince, endedCallCount atomic.Int64
+	latency                   latencyEstimate
 }
 
 // newUpstream returns a path to a peer, or a service instance if credential is nil.
@@ -208,7 +208,9 @@ func (u *upstream) sendCall(c *call) (*http.Response, error) {
 	u.unansweredSince.CompareAndSwap(0, startTime)
 	if u.openCallCount.Load() == 1 {
 		u.busySince.Store(startTime)
+		u.endedCallCount.Store(0)
 	}
+	defer u.endedCallCount.Add(1)
 	response, err := sendAttempt()
 	if errors.Is(err, errNotSent) && c.body.isIntact() && !u.isEjected.Load() {
 		// The upstream closed one connection, which says nothing about its health.
