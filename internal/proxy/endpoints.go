@@ -8,14 +8,16 @@ import (
 	"maps"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"siteshift.example/siteshift/internal/platform/clock"
 	"siteshift.example/siteshift/internal/proxy/httpproxy"
 )
 
-// stageDrainTimeout limits the drain of each stage.
+// stageDrainTimeout limits the drain of each stage, not counting its extension by httpproxy.Serve.
 const stageDrainTimeout = 10 * time.Second
 
 // upgradeDrainTimeout leaves a WebSocket the rest of that time for its close frame.
@@ -64,6 +66,14 @@ func newEndpointServer(ctx context.Context, listeners *listenerSet) *endpointSer
 func (s *endpointServer) startEndpoint(key endpointKey, serve serveFunc) {
 	ctx, abort := context.WithCancel(context.WithoutCancel(s.serving))
 	ctx, closeUpgrades := httpproxy.WithUpgradeClose(ctx)
+	var extension atomic.Int64
+	ctx = httpproxy.WithDrainExtension(ctx, func(duration time.Duration) { extension.Store(int64(duration)) })
+	// The extension is known before either timeout ends.
+	callAfter := func(timeout time.Duration, function func()) {
+		if clock.Sleep(ctx, timeout) == nil && clock.Sleep(ctx, time.Duration(extension.Load())) == nil {
+			function()
+		}
+	}
 	listener, drained := s.listeners.getListener(key.address), make(chan struct{})
 	s.servers.Go(func() error {
 		defer close(drained)
@@ -71,8 +81,8 @@ func (s *endpointServer) startEndpoint(key endpointKey, serve serveFunc) {
 	})
 	s.drainFunctions[key] = func() {
 		defer abort()
-		defer time.AfterFunc(stageDrainTimeout, abort).Stop()
-		defer time.AfterFunc(upgradeDrainTimeout, closeUpgrades).Stop()
+		go callAfter(stageDrainTimeout, abort)
+		go callAfter(upgradeDrainTimeout, closeUpgrades)
 		_ = listener.Close()
 		<-drained
 	}

@@ -5,6 +5,6 @@
 - **Cause:** A draining listener answers with `Connection: close` for 500 ms, and then closed every idle connection. Each request uses up one connection, so a pool that a stall has enlarged outlasts that time.
   The client then still takes connections from it at its full rate, and one request can cross the close. The logs show the time of the failure and not the pool's size.
 - **Fix:** The 500 ms start again whenever a connection has left, for at most 5 s.
-- **Cost:** A listener's drain can take 4.5 s longer. Its limit of 10 s is unchanged.
+- **Cost:** A listener's drain can take 4.5 s longer. Its limit grows by that time ([H196](H196-a-drain-cut-its-late-calls.md)).
 - **Left:** A client that is silent for 500 ms and then sends at the moment of the close, as the manual says. HTTP/1.1 has no way to announce that close.
 - **Test:** `TestADrainClosesNoIdleConnectionWhileAClientUsesUpItsPool`. The released proxies keep the bug, so the upgrade test accepts exactly this error during their drains, and no other.

@@ -81,10 +81,21 @@ func Serve(ctx context.Context, listener net.Listener, handler http.HandlerFunc)
 	server.Serve(ctx, listener)
 
 	startDrain()
+	graceStartedAt := time.Now()
 	waitWhileConnectionsLeave(ctx, server)
+	if extendDrain, isFound := ctx.Value(drainExtensionKey{}).(func(time.Duration)); isFound {
+		extendDrain(max(0, time.Since(graceStartedAt)-idleGracePeriod))
+	}
 	server.StartShutdown(ctx)
 	waitUntilDrained(ctx, server)
 	return nil
+}
+
+type drainExtensionKey struct{}
+
+// WithDrainExtension returns a context for Serve, which calls extendDrain with the further time for which its drain has accepted requests.
+func WithDrainExtension(ctx context.Context, extendDrain func(extension time.Duration)) context.Context {
+	return context.WithValue(ctx, drainExtensionKey{}, extendDrain)
 }
 
 // waitWhileConnectionsLeave lets a client use up its pool, of which each request takes one connection.
