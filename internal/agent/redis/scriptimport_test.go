@@ -42,6 +42,8 @@ func TestAHandoffKeepsTheScriptsThatWereLoadedDirectly(t *testing.T) {
 		scripts = append(scripts, fmt.Sprintf("return %d%s", index, strings.Repeat(" ", 1<<(index%17)/(1+index/17*8))))
 	}
 	digests := p.loadScriptsDirectly(scripts...)
+	// One that exceeds the limit of unused scripts displaces no other.
+	p.loadScriptsDirectly(strings.Repeat(" ", 512<<10))
 	for range 2 {
 		p.switchPrimary(p.primary.primaryEpoch + 1)
 		isLoaded, err := p.primary.client.ScriptExists(t.Context(), digests...).Result()

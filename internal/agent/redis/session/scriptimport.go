@@ -96,12 +96,14 @@ func (d *Driver) ImportScripts(ctx context.Context, pid int) error {
 }
 
 func (d *Driver) importListedScripts(ctx context.Context, source *scriptSource, calledDigests []string) error {
-	hasRoom := d.Scripts.isWithinLimits(0, maxUnusedScriptCount, maxUnusedScriptSize)
+	hasRoom := func(size int) bool { return d.Scripts.isWithinLimits(size, maxUnusedScriptCount, maxUnusedScriptSize) }
+	// oversizedCount limits the reads of scripts that do not fit.
+	oversizedCount := 0
 	for index, digest := range slices.AppendSeq(slices.Clone(calledDigests), maps.Keys(source.locations)) {
 		isCalled, translated := index < len(calledDigests), d.Scripts.TranslateDigest(digest)
 		isUnused := translated == "" && !isCalled
 		// A known script lacks its prefixed text if a direct client has flushed the scripts and loaded it again.
-		if source.locations[translated] != 0 || isUnused && !hasRoom {
+		if source.locations[translated] != 0 || isUnused && (!hasRoom(0) || oversizedCount >= maxUnusedScriptCount) {
 			continue
 		}
 		script, isFound, err := source.readText(ctx, digest)
@@ -111,10 +113,9 @@ func (d *Driver) importListedScripts(ctx context.Context, source *scriptSource, 
 		if !isFound || !isCalled && strings.Contains(script, prefixEnd) {
 			continue
 		}
-		if isUnused {
-			if hasRoom = d.Scripts.isWithinLimits(len(script), maxUnusedScriptCount, maxUnusedScriptSize); !hasRoom {
-				continue
-			}
+		if isUnused && !hasRoom(len(script)) {
+			oversizedCount++
+			continue
 		}
 		// The next EVALSHA names the text with the prefix.
 		if prefixed := d.Scripts.getPrefix().RewriteScript(script); prefixed != script {
