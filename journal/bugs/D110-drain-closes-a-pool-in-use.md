@@ -7,4 +7,4 @@
 - **Fix:** The 500 ms start again whenever a connection has left, for at most 5 s.
 - **Cost:** A listener's drain can take 4.5 s longer. Its limit grows by that time ([H196](H196-a-drain-cut-its-late-calls.md)).
 - **Left:** A client that is silent for 500 ms and then sends at the moment of the close, as the manual says. HTTP/1.1 has no way to announce that close.
-- **Test:** `TestADrainClosesNoIdleConnectionWhileAClientUsesUpItsPool`. The released proxies keep the bug, so the upgrade test accepts exactly this error during their drains, and no other.
+- **Test:** `TestADrainClosesNoIdleConnectionWhileAClientUsesUpItsPool`. The released proxies keep the bug, so the upgrade test accepts this error of an HTTP request during their drains, at most four times in one load, and no other.

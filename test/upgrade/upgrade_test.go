@@ -27,10 +27,13 @@ import (
 const (
 	maxRequestRate = 60
 	warmUpDuration = 2 * time.Second
+	// maxIdleCloseCount is one request for each ingress and egress listener of the two proxies that one load sees restart.
+	maxIdleCloseCount = 4
 )
 
-// idleClosePattern matches the errors of net/http for a request that has got no byte of a response.
-var idleClosePattern = regexp.MustCompile(`(: EOF|connection reset by peer|broken pipe|server closed idle connection)$`)
+// idleClosePattern matches the errors of net/http for a request that has got no byte of a response, at the generator or in a service's call.
+var idleClosePattern = regexp.MustCompile(`(^|: call [\w-]+: )(net/http: HTTP/1.x transport connection broken: )?` +
+	`(EOF|http: server closed idle connection|(read|write) tcp \S+ (read|write): (connection reset by peer|broken pipe))$`)
 
 func TestMain(m *testing.M) { labtest.RunTests(m) }
 
@@ -178,11 +181,22 @@ func (c cluster) runUnderLoad(t *testing.T, steps func()) (checkHistory func()) 
 		require.Empty(t, slices.DeleteFunc(slices.Clone(history.Operations), func(operation load.Operation) bool {
 			return operation.Outcome == load.OutcomeOK || c.hasMetIdleClose(history, operation)
 		}), "failed operations")
+		require.LessOrEqual(t, report.ErrorCount, maxIdleCloseCount)
 		require.Positive(t, report.AcknowledgedWriteCount)
 		require.Less(t, report.Latencies[load.KindProbe].Max, float64(ownership.StallLimit.Milliseconds()))
 	}
 	checkHistory()
 	return checkHistory
+}
+
+func TestOnlyAnUnansweredHTTPRequestCountsAsAnIdleClose(t *testing.T) {
+	const reset = "read tcp 127.1.1.1:4000->127.1.1.2:5000: read: connection reset by peer"
+	for message, expected := range map[string]bool{
+		"EOF": true, reset: true, "status 502: gateway at ridge: call account: EOF": true, "status 502: gateway at ridge: call order-history: " + reset: true,
+		"unexpected EOF": false, "status 500: account at ridge: EOF": false, "status 502: gateway at ridge: status 500: account at ridge: " + reset: false,
+	} {
+		require.Equal(t, expected, idleClosePattern.MatchString(message), message)
+	}
 }
 
 func TestAClusterIsUpgradedFromTheReleasedVersionUnderLoad(t *testing.T) {
