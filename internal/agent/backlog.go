@@ -44,7 +44,8 @@ func (s *supervisor) startBacklogForecast(ctx context.Context, g *gate.Gate, isR
 		defer markReady()
 		sampledAt, serverTime := time.Now(), capacity.ReadServerTime(s.process.GetPID())
 		for delay := firstForecastDelay; s.traits.IsHandoffExpensive && clock.Sleep(ctx, delay) == nil; delay = forecastInterval {
-			if delay != firstForecastDelay && g.HasBacklog() {
+			// One slow flush must not keep an undo waiting for as long as its backlog lasts.
+			if delay != firstForecastDelay && g.HasBacklog() && !f.isPromotionTooSlow.Load() {
 				continue
 			}
 			previousAt, previousTime := sampledAt, serverTime

@@ -22,3 +22,5 @@
   In the tester's script, the longest time without a write is now 0.03 s.
 - **Test:** `TestAPromotionBeyondTheStallLimitDeclinesAReturnUnlessItThrottlesWrites`.
 - **Cost:** Such a batch stays split until a disk recovers. A target of 8fd8432b reports at most 300 ms, and is never declined. Flushes just below the limit can still exceed 5 s with the hold.
+
+A model reviewer found, by reading, that the forecast took no second sample during a backlog, so that one slow flush declined an attempt of an undo. It now samples until a flush is fast enough. No test covers that line.
