@@ -89,17 +89,29 @@ func TestACallIsUnansweredUntilItsResponseBodyBeginsIfItsOperationWorksAfterTheH
 		f := newFixtureWithHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Content-Type", contentType)
 			_ = http.NewResponseController(writer).Flush()
-			for part := range parts {
+			for part := <-parts; part != ""; part = <-parts {
 				_, _ = io.WriteString(writer, part)
 				_ = http.NewResponseController(writer).Flush()
 			}
 		})
 		defer close(parts)
-		f.north.RecordLateBodies("orders", "GET /report")
-		response, err := f.client.Do(newRequest(t, f.north.ingress, "GET /report", nil))
-		require.NoError(t, err)
-		defer response.Body.Close()
-		require.Equal(t, 1, f.north.CountAdmittedCalls("orders"), contentType)
+		var response *http.Response
+		var err error
+		for callCount := 1; ; callCount++ {
+			startedAt := time.Now()
+			response, err = f.client.Do(newRequest(t, f.north.ingress, "GET /report", nil))
+			require.NoError(t, err)
+			defer response.Body.Close()
+			if f.north.CountAdmittedCalls("orders") == 1 {
+				break
+			}
+			require.Less(t, callCount, 200, contentType)
+			// The pause is the service's work, which takes longer than the headers did.
+			time.Sleep(time.Since(startedAt) + 2*time.Millisecond)
+			parts <- ""
+			_, err = io.Copy(io.Discard, response.Body)
+			require.NoError(t, err)
+		}
 		parts <- "\x00\x00\x00\x00\x00"
 		_, err = io.ReadFull(response.Body, make([]byte, 1))
 		require.NoError(t, err)

@@ -49,20 +49,6 @@ func (p *Proxy) CountDelayedUploads(batch string) (uploadCount int) {
 	return uploadCount
 }
 
-// RecordLateBodies plays calls of operation whose bodies follow their headers after 10 ms.
-func (p *Proxy) RecordLateBodies(serviceName, operation string) {
-	q := p.findService(serviceName).admission
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for now := time.Now().Add(-time.Second); now.Before(time.Now()); {
-		var ticket overload.Ticket
-		q.limiter.Admit(&ticket, []byte(operation), now)
-		q.limiter.RecordHead(&ticket, now)
-		now = now.Add(10 * time.Millisecond)
-		q.limiter.Finish(&ticket, overload.Answered, now)
-	}
-}
-
 // CountAdmittedCalls returns the number of calls that the service's limiter takes for unanswered.
 func (p *Proxy) CountAdmittedCalls(serviceName string) int {
 	q := p.findService(serviceName).admission
