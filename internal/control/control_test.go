@@ -247,38 +247,75 @@ func TestRollbackIsIncompleteUntilTheOtherSiteHasItsRouting(t *testing.T) {
 	c.waitForShop(api.BatchPending, 0, north, bothSites...)
 }
 
-func TestSourceSiteNumbersInventoryVersionsWhileTheTargetSiteIsTakenOver(t *testing.T) {
-	c := startCluster(t, 1)
+func (c *testCluster) readInventory(site domain.Site) (*inventory.Document, error) {
 	admin := rpc.NewClient(identitytest.NewUser(identity.RoleAdmin))
 	defer admin.Close()
-	readInventory := func(site domain.Site) (*inventory.Document, error) {
-		return rpc.GetInventory.Call(t.Context(), admin, c.inv.ListControlAddresses(site, site)[0], &api.Empty{})
-	}
-	commitService := func(site domain.Site, name string, version uint64) (isCommitted bool) {
-		base, err := readInventory(site)
-		require.NoError(t, err)
-		added := inventory.Inventory{Services: []inventory.Service{{Name: name}}}
-		update := base.MergeUpdate(&inventory.Update{Document: *added.Encode(), BaseDigest: base.Digest}).BuildUpdate(base)
-		update.Version = version
-		receipt, err := control.CommitInventoryProcedure.Call(t.Context(), c.clients[c.listControlNames(site)[0]], c.inv.ListControlAddresses(site, site)[0], update)
-		require.NoError(t, err)
-		return receipt.IsCommitted
-	}
-	require.False(t, commitService(north, "early", 1))
+	return rpc.GetInventory.Call(c.t.Context(), admin, c.inv.ListControlAddresses(site, site)[0], &api.Empty{})
+}
 
+// commitService returns the digest of the inventory that site has stored, or "" if it does not number versions.
+func (c *testCluster) commitService(site domain.Site, name string, version uint64) (digest string) {
+	base, err := c.readInventory(site)
+	require.NoError(c.t, err)
+	added := inventory.Inventory{Services: []inventory.Service{{Name: name}}}
+	update := base.MergeUpdate(&inventory.Update{Document: *added.Encode(), BaseDigest: base.Digest}).BuildUpdate(base)
+	update.Version = version
+	receipt, err := control.CommitInventoryProcedure.Call(c.t.Context(), c.clients[c.listControlNames(site)[0]], c.inv.ListControlAddresses(site, site)[0], update)
+	require.NoError(c.t, err)
+	if !receipt.IsCommitted {
+		return ""
+	}
+	return update.Digest
+}
+
+// takeOver is incomplete, since the agents have no data.
+func (c *testCluster) takeOver(survivor domain.Site) {
+	c.requireOutcome(api.CommandIncomplete, c.newClient(survivor), api.Command{Kind: api.CommandTakeover, Site: c.inv.GetOtherSite(survivor)})
+}
+
+func (c *testCluster) waitForInventory(expectedDigest string) {
+	require.NotEmpty(c.t, expectedDigest)
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		for _, site := range bothSites {
+			actual, err := c.readInventory(site)
+			require.NoError(t, err)
+			require.Equal(t, expectedDigest, actual.Digest, site)
+		}
+	}, waitTimeout, pollInterval)
+}
+
+func TestSourceSiteNumbersInventoryVersionsWhileTheTargetSiteIsTakenOver(t *testing.T) {
+	c := startCluster(t, 1)
+	require.Empty(t, c.commitService(north, "early", 1))
 	c.changeLink(cutLink)
-	require.True(t, commitService(ridge, "unmirrored", 1))
+	require.NotEmpty(t, c.commitService(ridge, "unmirrored", 1))
 	c.stopControls(ridge)
-	// The agents have no data to take over.
-	c.requireOutcome(api.CommandIncomplete, c.newClient(north), api.Command{Kind: api.CommandTakeover, Site: ridge})
-	require.True(t, commitService(north, "added", 100))
-	expected, err := readInventory(north)
-	require.NoError(t, err)
-
+	c.takeOver(north)
+	expectedDigest := c.commitService(north, "added", 100)
 	c.changeLink(healLink)
 	c.startControls(ridge)
-	require.Eventually(t, func() bool {
-		actual, err := readInventory(ridge)
-		return err == nil && actual.Digest == expected.Digest
-	}, waitTimeout, pollInterval)
+	c.waitForInventory(expectedDigest)
+}
+
+func TestInventoryOfTheSurvivorPrevailsAfterMutualTakeovers(t *testing.T) {
+	for home, survivor := range map[domain.Site]domain.Site{north: ridge, ridge: north} {
+		t.Run(string(survivor), func(t *testing.T) {
+			c := startCluster(t, 1)
+			if home == ridge {
+				c.requireOutcome(api.CommandDone, c.newClient(north), api.Command{Kind: api.CommandMoveControl, Site: ridge})
+			}
+			c.changeLink(cutLink)
+			c.takeOver(north)
+			c.takeOver(ridge)
+			digests := map[domain.Site]string{north: c.commitService(north, "at-north", 100), ridge: c.commitService(ridge, "at-ridge", 1)}
+			c.changeLink(healLink)
+			for _, site := range bothSites {
+				c.waitForStatus(c.newClient(site), func(t *assert.CollectT, status *api.Status) {
+					require.NotNil(t, status.Takeover)
+					require.Equal(t, survivor, status.Takeover.Survivor)
+				})
+			}
+			c.waitForInventory(digests[survivor])
+		})
+	}
 }

@@ -136,7 +136,7 @@ func (n *node) restoreInventory(ctx context.Context) error {
 	return nil
 }
 
-// mirrorInventory stores each later version of the other site, until ctx ends.
+// mirrorInventory stores each later version of the other site, unless that is the lost source site, until ctx ends.
 func (l *leader) mirrorInventory(ctx context.Context) {
 	listAddresses := func() []string {
 		if l.isClosed(l.otherSite) {
@@ -145,6 +145,16 @@ func (l *leader) mirrorInventory(ctx context.Context) {
 		return l.getInventory().ListControlAddresses(l.self.Site, l.otherSite)
 	}
 	distribution.FollowVersions(ctx, l.inventory.GetState, l.credential, listAddresses, func(document *inventory.Document) error {
-		return l.storeInventory(ctx, document, document.Version-1)
+		own, source := l.inventory.GetState().Document, l.getInventory().SourceSite
+		if l.otherSite != source || l.views.GetLatest().State.Migration.GetLostSite() != source || own.Version == 0 {
+			return l.storeInventory(ctx, document, document.Version-1)
+		}
+		// The source site has numbered document during a takeover of its own. If that has lost, this site's content gets a later number.
+		if peer := l.peer.Load(); peer == nil || peer.state.Migration.GetLostSite() != source {
+			return fmt.Errorf("site %s has version %d, and it is not yet known whose takeover prevails", source, document.Version)
+		}
+		renumbered := *own
+		renumbered.Version = document.Version + 1
+		return l.storeInventory(ctx, &renumbered, own.Version)
 	})
 }
