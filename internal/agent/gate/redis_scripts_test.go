@@ -29,7 +29,7 @@ func TestAFailoverClosesAnIdleConnectionThatHasLoadedAScript(t *testing.T) {
 }
 
 func TestASessionDoesNotMoveWithoutAScriptThatIsEvictedAfterItsCapture(t *testing.T) {
-	const maxScriptCount = 4096
+	const maxScriptCount = 4096 + 128 // The cache also has room for unused scripts.
 	var sessions redissession.Driver
 	f := startConfiguredRedisFixture(t, gate.Config{Driver: &sessions})
 	scripting := f.connect(redis.Options{})
