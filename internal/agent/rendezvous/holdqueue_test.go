@@ -12,6 +12,7 @@ import (
 
 	"siteshift.example/siteshift/api"
 	"siteshift.example/siteshift/internal/domain"
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func (q *HoldQueue) tryAdmit(now time.Time, request api.RendezvousRequest) bool {
@@ -154,4 +155,14 @@ func TestHoldsOverlapOnIdleCoresAndStartWithoutPolling(t *testing.T) {
 			require.Equal(t, expected, <-delays)
 		}
 	})
+}
+
+func TestKnownBugAHoldGroupStartsAtOnceOnAHostWithoutAnIdleCore(t *testing.T) {
+	var queue HoldQueue
+	now := time.Unix(1, 0)
+	for index := range maxGroupHoldCount {
+		queue.ObserveRequest(now, api.RendezvousRequest{Resource: fmt.Sprint(index), Count: maxGroupHoldCount, Group: "checkout", Hosts: []string{"saturated"}})
+	}
+	queue.AdmitWaiting(now)
+	knownbug.Expect(t, "T71", len(queue.admitted) == maxGroupHoldCount, "the host drains and seals all of them together")
 }
