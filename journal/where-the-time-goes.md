@@ -214,3 +214,5 @@ Question: does that answer hold with 100 to 135 resources in a batch at 60,000 r
 130 handoffs share, so a tenth cannot show them. The workload is that of the earlier run at full size, with its pools of 8.
 
 A second question needs only a tenth: does this version still fail more requests than cc449ca, in runs that alternate on the same hosts?
+
+The second run at full size, on worse hosts, failed more requests than the first. Third question, at a tenth: do the changes between them do harm on starved hosts?
