@@ -213,6 +213,70 @@ An earlier run on the same machines ended before its faults began, by a mistake 
 Question: does that answer hold with 100 to 135 resources in a batch at 60,000 requests/s, and has the checkout's p99 of 10 s (T36) gone? Both depend on the slowest of 172 hosts, and on site stores that
 130 handoffs share, so a tenth cannot show them. The workload is that of the earlier run at full size, with its pools of 8.
 
-A second question needs only a tenth: does this version still fail more requests than cc449ca, in runs that alternate on the same hosts?
+Both runs had three rollbacks of the checkout's batch, and the same four faults at the same times after the plan: a power loss at north (30 s), north's control leader killed (72 s),
+32 busy loops on a data host at ridge (105 to 140 s), and a power loss at ridge (165 s). [scale.md](../docs/design/scale.md) has their figures. **The answer is no, twice.** No answer was wrong in 63 million requests.
 
-The second run at full size, on worse hosts, failed more requests than the first. Third question, at a tenth: do the changes between them do harm on starved hosts?
+| | c19a5896 | fdc17b39, on other machines |
+|---|---|---|
+| Stolen during the moves: data hosts; service hosts | 8%; 10% | 13%; 17%, and several service hosts over 40% throughout |
+| Data hosts during the moves: user; kernel; disk; idle | 10%; 22%; 4%; 56% | 10%; 21%; 4%; 52% |
+| Control hosts | 2 cores, by my mistake; the sizing says 4 | 4 cores, of which 18% were stolen |
+| The cutover with the power loss | Undone, and the undo left two databases behind | Undone, for a failover of 3.5 s |
+| Other cutovers | 6 of 6 | 6 of 7 |
+| Violations of P4 | 1: a move off a slow host followed the undo (T68, fixed) | 11, the worst on one starved host (T71, open) |
+| Elections | 13 | 25 |
+| Failed requests during the moves | 75,311 of 12.4 million | 240,273 of 18.1 million, and 2.0% before the first command |
+
+Milliseconds over all handoffs of the cutovers: 50%, 90% and the last.
+
+| Phase | c19a5896 | fdc17b39 |
+|---|---|---|
+| `warm` | 51; 253; 3,563 | 54; 554; 6,684 |
+| `rendezvous`, in which no write is held | 2,182; 5,166; 6,557 | 5,010; 8,034; 9,193 |
+| `arm` | 110; 346; 1,537 | 153; 547; 1,772 |
+| `hold` | 10; 34; 455 | 11; 40; 1,026 |
+| `confirm` | 173; 386; 1,583 | 132; 308; 1,422 |
+| `release` | 105; 323; 803 | 84; 265; 729 |
+| `promote` | 335; 691; 1,764 | 195; 421; 1,798 |
+| From `hold` to the end, whose limit is 80 | 799; 1,372; 2,540 | 580; 960; 2,116 |
+
+**The shorter hold gained nothing at this size.** `hold` fell from 260 to 10 ms since the run without faults, whose median was 487 ms. But the members now reach the site stores together, and `confirm`, `release` and `promote`
+took two to four times as long. Batching the members' store writes is the next thing to try.
+
+**The checkout.** In the first run, a quarter of the checkouts timed out after its first cutover, which led to [H188](bugs/H188-balancer-prefers-stuck-instance.md). Its other slow periods followed the database's host:
+a median of 0.2 s on one without stolen time, and 3 s on one that lost a tenth. In the second run, that median was about 2.5 s from the start, so that run neither confirms nor refutes H188's fix.
+
+### Did the changes between the two runs do harm?
+
+The second run's proxies ejected instances 28,000 times for dial timeouts, against none in the first. Most involved five service hosts. H191's fix closes more connections, but in a
+simulation of one pool with stalls it at most doubled the dials. Only a comparison on the same hosts can tell, so both versions ran at a tenth, alternately, with 20 busy loops on one service host
+of each site and on one data host at ridge.
+
+| Two runs each | c19a5896 | 945840e9 |
+|---|---|---|
+| Failed requests | 0, 0 | 8, 0 |
+| Ejections for dial timeouts | 0, 0 | 0, 0 |
+| Writes held: median, ms | 182, 179 | 195, 181 |
+| Longest write at the ingress, s | 1.1, 2.0 | 4.7, 1.8 |
+
+That shows no harm of that size, but busy loops are milder than stolen time, and two runs prove little.
+
+## A tenth against cc449ca
+
+Question: does this version still fail more requests than cc449ca, as 8fd8432b did? Both ran under the same `bench/scale`, alternately on the same 29 machines, with two rollbacks and no fault.
+
+| Each run | cc449ca | 1f9c1924 | Target |
+|---|---|---|---|
+| Stolen on data hosts, % | 14, 16, 11 | 16, 7, 11 | |
+| Failed requests during the moves, of 0.5 to 0.7 million | 0, 13, 0 | 0, 0, 0 | 0.01% |
+| Failed during the adoption | 0, 0, 0 | 18, 0, 9 | |
+| Worst write at the ingress around a handoff, s | 1.3, 3.1, 0.8 | **2.1**, 1.4, 1.8 | 2 |
+| Most of 32 primaries on one of six hosts | 6, 6, 6 | 8, 8, 8 | Its capacity's share |
+| Elections; batches rolled back | 0; 0 | 0; 0 | 0; 0 |
+| From `hold` to the end: median, ms | 401, 423, 250 | 224, 153, 155 | 160 |
+| A cutover, s | 1.9 to 8.8 | 1.3 to 5.7 | 2.5 |
+| A rollback, s | 1.6 to 3.9 | 1.1 to 2.9 | 2 |
+| Cores for 10,000 requests/s | 15.2, 15.6, 14.9 | 14.1, 14.0, 14.5 | 10 |
+
+It no longer does. But these hosts were better than those on which 8fd8432b failed 1.1 to 5.6%, and cc449ca failed next to nothing on them either. The logged failures of the first run's adoption are calls to a cache that had no server yet.
+The placement weights primaries by their WAL and hosts by their capacity, so their counts differ; the shares themselves were not recorded.
