@@ -24,12 +24,15 @@ type Prediction struct {
 	Latencies []LatencyPrediction `json:"latencies,omitempty"`
 }
 
+// maxEstimateNoise is the estimate that one delayed confirmation can give for a healthy resource.
+const maxEstimateNoise = 500 * time.Millisecond
+
 // AddEstimates takes the agent's estimate from dryRuns for each resource that has no recent handoff of its own, or
-// that is now slower than twice the worst of them.
+// that is now slower than twice the worst of them and than maxEstimateNoise.
 func (p *Prediction) AddEstimates(dryRuns []HandoffReport) {
 	for index, stall := range p.Stalls {
 		for _, dryRun := range dryRuns {
-			isHistoryValid := stall.Basis == stall.Resource && dryRun.PredictedStall <= 2*stall.Worst
+			isHistoryValid := stall.Basis == stall.Resource && dryRun.PredictedStall <= max(2*stall.Worst, maxEstimateNoise)
 			if dryRun.Resource == stall.Resource && dryRun.PredictedStall > 0 && !isHistoryValid {
 				p.Stalls[index] = StallPrediction{Resource: stall.Resource, Destination: stall.Destination, Median: dryRun.PredictedStall, Basis: stall.Resource}
 			}
