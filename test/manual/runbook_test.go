@@ -3,14 +3,12 @@
 package manual
 
 import (
-	"cmp"
 	"fmt"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,37 +64,14 @@ func TestRunbookLeadsFromThePlanToADetachedDatabase(t *testing.T) {
 	}
 	t.Log(output)
 	requireDryRunMatchesPlan(t, output)
-	requireStallFromHistory(t, output, "catalog-db", "ridge", "2 handoffs")
-	requireStallFromHistory(t, output, "orders-db", "north", "1 handoff")
 	for _, pattern := range []string{
+		`\ncatalog-db +ridge +[1-9]\S*s +\S+ +2 handoffs of catalog-db`,
 		`\norders-db +ridge +[1-9]\S*s +- +this dry run`, `\ncatalog-cache +ridge +[1-9]\S*s +- +this dry run`,
-		`\n\S+@0 +\+4.5 ms`, `plain primary`,
+		`\norders-db +north +[1-9]\S*s +\S+ +1 handoff of orders-db`, `\n\S+@0 +\+4.5 ms`, `plain primary`,
 	} {
 		require.True(t, regexp.MustCompile(pattern).MatchString(output), "the output lacks %s", pattern)
 	}
 	require.Regexp(t, `^finalized at ridge\nbatches: +\d+ finalized\nresources: 6 at ridge`, l.MustRunCommand(t, "status").Stdout)
-}
-
-// requireStallFromHistory checks the first predicted stall of resource toward site. It must come from the earlier handoffs, unless
-// the dry run has measured over twice the worst of them, as it can on a busy host.
-func requireStallFromHistory(t *testing.T, output, resource, site, expectedBasis string) {
-	rowPattern := regexp.MustCompile(fmt.Sprintf(`\n%[1]s +%[2]s +([1-9]\S*s) +\S+ +(%[3]s of %[1]s|this dry run)`, resource, site, expectedBasis))
-	row := rowPattern.FindStringSubmatch(output)
-	require.NotNil(t, row, "the output lacks %s", rowPattern)
-	if row[2] != "this dry run" {
-		return
-	}
-	predicted, err := time.ParseDuration(row[1])
-	require.NoError(t, err)
-	movePattern := regexp.MustCompile(resource + `: moved .* held for ([\d.]+m?s)(?:; the longest request waited ([\d.]+m?s))?`)
-	moves := movePattern.FindAllStringSubmatch(output[:strings.Index(output, row[0])], -1)
-	require.NotEmpty(t, moves)
-	for _, move := range moves {
-		stall, err := time.ParseDuration(cmp.Or(move[2], move[1]))
-		require.NoError(t, err)
-		// Both figures are rounded to milliseconds.
-		require.Greater(t, predicted+2*time.Millisecond, 2*stall, "the prediction for %s ignores its handoffs", resource)
-	}
 }
 
 // requireDryRunMatchesPlan compares the states that the plan and the dry run of the migration have printed.
