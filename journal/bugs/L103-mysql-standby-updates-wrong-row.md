@@ -23,6 +23,6 @@ The added key caused [W97](W97-mysql-invisible-key-replaced-last-insert-id.md), 
   Each later transaction now depends on the scanning one. The same load then ran 15,147 commits without a retry.
 - **Tests:** `TestAStandbyUpdatesTheRightRowOfATableWithoutAKey` and the others in `keyless_test.go`.
 - **Cost:** One `UPDATE` of 500,000 rows took 6.5 s to commit and 7.8 s more on the standby, and 3.2 s and 4.4 s with a key (one run, beside other tests on four cores). Small statements scan the table or its first index,
-  as on a stock replica, and run one at a time: after 20 s of that stress, the standby needed another 13 s. An updated row moves to the end of the standby's table.
-- **Left:** A table that a foreign key refers to, since only a real update cascades (`TestKnownBugAStandbyUpdatesTheWrongRowOfAReferencedTableWithoutAKey`), and an event of `binlog_row_value_options = PARTIAL_JSON`.
+  as on a stock replica, and run one at a time: after 20 s of that stress, the standby needed another 13 s. See [H198](H198-mysql-keyless-replay.md). An updated row moves to the end of the standby's table.
+- **Left:** A table that a foreign key refers to, since only a real update cascades (`TestKnownBugAStandbyUpdatesTheWrongRowOfAReferencedTableWithoutAKey`), and an event with a difference of `binlog_row_value_options = PARTIAL_JSON`.
   The former has a unique index with NULLs, so both colliding rows must be NULL there, or be in one event. A transaction with a tagged GTID gets no dependency.

@@ -84,6 +84,7 @@ func (c *capture) annotateTransaction(pool *sql.DB, event binlog.Event) (binlog.
 				break
 			}
 		}
+		c.repairSpatialIndex(pool, query, tokens)
 		if table, isReset := statement.FindCounterReset(tokens, query.Schema); isReset {
 			note.Properties[counterPrefix+table.String()] = ""
 		}
@@ -151,7 +152,9 @@ func (c *capture) annotateNumbering(pool *sql.DB, event binlog.Event, query binl
 	needsRewrite := c.hasUnorderedNumbers(pool, numbering)
 	if numbering.OldColumn != "" || !usesCounter {
 		if needsRewrite {
-			c.queueRepair(pool, query, numbering.NewTable, rewriteRows)
+			c.queueRepair(pool, query, numbering.NewTable, func(ctx context.Context, scratch scratchSession, table statement.Name) error {
+				return rewriteRows(ctx, scratch, table, query)
+			})
 		}
 		return event
 	}
@@ -191,7 +194,7 @@ func (c *capture) readFirstNumber(pool *sql.DB, query binlog.Query, numbering st
 		if result <- found; err != nil || !needsRewrite {
 			return err
 		}
-		return rewriteRows(ctx, scratch, table)
+		return rewriteRows(ctx, scratch, table, query)
 	})
 	if !isQueued { // The session has not waited, as during an adoption.
 		err = pool.QueryRowContext(ctx, selection).Scan(&first)

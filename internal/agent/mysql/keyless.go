@@ -13,6 +13,8 @@ import (
 const (
 	// maxBatchSize and maxBatchRowCount bound the memory of the capture and of an applier.
 	maxBatchSize, maxBatchRowCount = 32 << 20, 1 << 18
+	// maxEqualRowCount applies to one batch. For each deletion, an applier visits all the equal ones of its event.
+	maxEqualRowCount = 2048
 	// foreignKeyQuery counts the references to a table, which only a real update cascades to, and those that it has.
 	foreignKeyQuery = `SELECT 'incoming', COUNT(*) FROM information_schema.REFERENTIAL_CONSTRAINTS WHERE UNIQUE_CONSTRAINT_SCHEMA = ? AND REFERENCED_TABLE_NAME = ?
 		UNION ALL SELECT 'outgoing', COUNT(*) FROM information_schema.REFERENTIAL_CONSTRAINTS WHERE CONSTRAINT_SCHEMA = ? AND TABLE_NAME = ?`
@@ -45,6 +47,7 @@ type rowBatch struct {
 	first             binlog.Event
 	rowCount          int
 	deleted, inserted []byte
+	deletedCounts     map[string]int
 	insertedImages    map[string]bool
 }
 
@@ -98,14 +101,15 @@ func (w *keylessWriter) appendRows(event binlog.Event) (err error) {
 	}
 	for _, change := range changes {
 		b := &changed.batch
-		isFull := b.rowCount >= maxBatchRowCount || len(b.deleted)+len(b.inserted) >= maxBatchSize
+		isFull := b.rowCount >= maxBatchRowCount || len(b.deleted)+len(b.inserted) >= maxBatchSize || b.deletedCounts[change.Before] >= maxEqualRowCount
 		if b.first != nil && (isFull || b.first.GetType() != event.GetType() || b.insertedImages[change.Before]) {
 			err = errors.Join(err, w.flushBatch(changed))
 		}
 		if b.first == nil {
-			b.first, b.insertedImages = event, map[string]bool{}
+			b.first, b.deletedCounts, b.insertedImages = event, map[string]int{}, map[string]bool{}
 		}
 		b.rowCount, b.deleted, b.inserted = b.rowCount+1, append(b.deleted, change.Before...), append(b.inserted, change.After...)
+		b.deletedCounts[change.Before]++
 		b.insertedImages[change.After] = true
 	}
 	return err

@@ -46,6 +46,8 @@ func TestAStandbyUpdatesTheRightRowOfATableWithoutAKey(t *testing.T) {
 		"CREATE TABLE %s (" + columns + ", item int DEFAULT 1, FOREIGN KEY (item) REFERENCES items (id))",
 		"CREATE TABLE %s (" + columns + "); SET binlog_row_image = MINIMAL",
 		"CREATE TABLE %s (" + columns + "); SET binlog_transaction_compression = ON",
+		"CREATE TABLE %s (" + columns + "); SET binlog_row_value_options = PARTIAL_JSON",
+		"CREATE TABLE %s (" + columns + ", document json)",
 	} {
 		table := fmt.Sprint("keyless", index)
 		first.runStatements(client, fmt.Sprintf(format, table)+fmt.Sprintf("; INSERT INTO %[1]s (id, name) VALUES %[2]s; UPDATE %[1]s SET name = 'new' WHERE id = 53988", table, collidingRows))
@@ -113,6 +115,9 @@ func TestEachTypeOfColumnSurvivesAnUpdateOfATableWithoutAKey(t *testing.T) {
 		first.runComparisons(second)
 	}
 	require.Equal(t, "0", second.readValue("SELECT COUNT_UPDATE FROM performance_schema.table_io_waits_summary_by_table WHERE OBJECT_NAME = 'typed'"))
+	first.runStatements(client, `CREATE TABLE documents (id int, body json); INSERT INTO documents VALUES (1, JSON_OBJECT('a', 'long', 'b', REPEAT('b', 99)));
+		SET binlog_row_value_options = PARTIAL_JSON; UPDATE documents SET body = JSON_REPLACE(body, '$.a', 'x'); UPDATE documents SET id = 2`)
+	require.Equal(t, "2x", first.requireEqualValue(second, "SELECT CONCAT(id, body->>'$.a') FROM shop.documents"))
 	require.Zero(t, second.getCopyCount())
 }
 
@@ -125,6 +130,57 @@ func TestAStandbyScansATableWithoutAKeyOnceForAStatement(t *testing.T) {
 	second.awaitReplay(first)
 	require.Equal(t, "1", second.readValue("SELECT COUNT_FETCH < 5000 FROM performance_schema.table_io_waits_summary_by_table WHERE OBJECT_NAME = 'large'"))
 	first.requireEqualTables(second, "large", "audit")
+}
+
+func TestAStandbyFindsARowWithoutAKeyBesideASpatialIndex(t *testing.T) {
+	first, second := startPair(t)
+	const columns = "name char(1), location point NOT NULL SRID 0"
+	client := first.connectDirectly()
+	for index, change := range []struct{ format, columnCount string }{
+		{"CREATE TABLE %s (" + columns + ", KEY ((LENGTH(name))), SPATIAL KEY (location), KEY (name))", "3"},
+		{"CREATE TABLE %[1]s (" + columns + "); CREATE INDEX located ON %[1]s (location)", "3"},
+		{"CREATE TABLE %[1]s (" + columns + ", PRIMARY KEY (name), KEY (location)); ALTER TABLE %[1]s DROP PRIMARY KEY", "3"},
+		{"CREATE TABLE %[1]s (" + columns + ", KEY (name), KEY (location)); ALTER TABLE %[1]s ALTER INDEX name INVISIBLE", "3"},
+		{"CREATE TABLE %s (" + columns + ", KEY (name), KEY (location))", "2"},
+		{"CREATE TABLE %s (" + columns + ", KEY (location), id int KEY INVISIBLE AUTO_INCREMENT)", "3"},
+	} {
+		table := fmt.Sprint("places", index)
+		first.runStatements(client, fmt.Sprintf(change.format, table)+fmt.Sprintf(`; INSERT INTO %[1]s VALUES ('a', POINT(1, 1)), ('b', POINT(2, 2));
+			DELETE FROM %[1]s WHERE name = 'a'; UPDATE %[1]s SET name = 'c'`, table))
+		require.Equal(t, "c", first.requireEqualValue(second, "SELECT GROUP_CONCAT(name) FROM shop."+table))
+		require.Equal(t, change.columnCount, second.readValue("SELECT COUNT(*) FROM information_schema.COLUMNS WHERE TABLE_NAME = '"+table+"'"), change.format)
+		require.Zero(t, second.getCopyCount(), change.format)
+	}
+}
+
+func TestABatchHasALimitedNumberOfEqualRowsWithoutAKey(t *testing.T) {
+	first, second := startPair(t)
+	first.runStatements(first.connectDirectly(), "CREATE TABLE flags (n int); INSERT INTO flags VALUES (0)"+strings.Repeat("; INSERT INTO flags TABLE flags", 12))
+	log := first.log.Load()
+	reader, err := log.NewReader(log.GetProgress().Published)
+	require.NoError(t, err)
+	defer reader.Close()
+	first.runStatements(first.connectDirectly(), "UPDATE flags SET n = 1")
+	deletionCount := 0
+	for end := log.GetProgress().Published; reader.LSN < end; {
+		record, err := reader.ReadRecord()
+		require.NoError(t, err)
+		if record.GetKind() == txlog.KindEvent && binlog.Event(record.GetPayload()).GetType() == binlog.TypeDeleteRows {
+			deletionCount++
+		}
+	}
+	require.Equal(t, 1<<12/maxEqualRowCount, deletionCount)
+	first.requireEqualTables(second, "flags")
+}
+
+func TestKnownBugAStandbySearchesATableWithoutAKeyByItsFirstIndex(t *testing.T) {
+	first, second := startPair(t)
+	first.runStatements(first.connectDirectly(), `CREATE TABLE owned (tenant int, owner int, KEY (tenant), KEY (owner))
+		WITH RECURSIVE ids (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 1000) SELECT 1 tenant, id owner FROM ids; DELETE FROM owned WHERE owner = 1000`)
+	second.awaitReplay(first)
+	const query = "SELECT COUNT_FETCH >= 1000 FROM performance_schema.table_io_waits_summary_by_table WHERE OBJECT_NAME = 'owned'"
+	require.Equal(t, "0", first.readValue(query))
+	knownbug.Expect(t, "H198", second.readValue(query) == "1", "the standby has read every row to delete one")
 }
 
 func TestNoTransactionOvertakesOneThatScansATableWithoutAKey(t *testing.T) {
@@ -215,6 +271,16 @@ func TestTheGateNumbersATableWithoutAKeyOnlyIfItsRowsCanBeRewritten(t *testing.T
 	first.runStatements(client, alteration+" PRIMARY KEY; DO (SELECT COUNT(*) FROM unordered)")
 	first.failOver(2, second)
 	require.Equal(t, "1a,2b", second.readValue("SELECT GROUP_CONCAT(id, name ORDER BY id) FROM shop.unordered"))
+}
+
+func TestANumberingThatTheGateHasAllowedIsRewrittenWhateverItsSize(t *testing.T) {
+	first, second := startPair(t)
+	client := first.connect("shop")
+	// The statistics stay those of the empty table.
+	first.runStatements(client, "CREATE TABLE files (content mediumblob) STATS_AUTO_RECALC = 0"+strings.Repeat("; INSERT INTO files VALUES (REPEAT('a', 14 << 20))", 5))
+	first.runStatements(client, "ALTER TABLE files ADD id serial; DO (SELECT COUNT(*) FROM files)")
+	second.awaitReplay(first)
+	require.Equal(t, "5", second.readValue("SELECT COUNT_DELETE FROM performance_schema.table_io_waits_summary_by_table WHERE OBJECT_NAME = 'files'"))
 }
 
 func TestNeitherANewTableNorADroppedOneKeepsAComparisonPending(t *testing.T) {

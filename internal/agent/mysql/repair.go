@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,9 @@ import (
 
 // maxRewrittenTableSize bounds the transaction of rewriteRows, for which all other commits wait.
 const maxRewrittenTableSize = 64 << 20
+
+// rewriteComment marks a numbering that the gate has allowed since rewriteRows follows. That then ignores the table's size, whose statistics lag.
+const rewriteComment = " /* siteshift: the replicas get these numbers as rows */ "
 
 // rewritableCondition takes a table's schema and name, its maximum size, and the first two again.
 const rewritableCondition = `NOT EXISTS (SELECT 1 FROM information_schema.TRIGGERS WHERE EVENT_OBJECT_SCHEMA = ? AND EVENT_OBJECT_TABLE = ? AND EVENT_MANIPULATION <> 'UPDATE')
@@ -158,7 +162,11 @@ func reopenTable(ctx context.Context, scratch scratchSession, table statement.Na
 
 // rewriteRows deletes all rows and inserts them again in one transaction, which gives each standby the primary's numbers.
 // It leaves a large table, or one with a trigger, to the comparison.
-func rewriteRows(ctx context.Context, scratch scratchSession, table statement.Name) error {
+func rewriteRows(ctx context.Context, scratch scratchSession, table statement.Name, query binlog.Query) error {
+	maxSize := int64(maxRewrittenTableSize)
+	if strings.Contains(query.Text, rewriteComment) {
+		maxSize = math.MaxInt64
+	}
 	var columns sql.NullString
 	if err := scratch.runStatements(ctx, "SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO,ALLOW_INVALID_DATES', time_zone = '+00:00', sql_safe_updates = 0, "+
 		"sql_require_primary_key = 0, sql_generate_invisible_primary_key = 0, innodb_strict_mode = 0, group_concat_max_len = 1 << 20"); err != nil {
@@ -166,7 +174,7 @@ func rewriteRows(ctx context.Context, scratch scratchSession, table statement.Na
 	}
 	err := scratch.QueryRowContext(ctx, "SELECT GROUP_CONCAT("+quoteColumn("COLUMN_NAME")+` ORDER BY ORDINAL_POSITION) FROM information_schema.COLUMNS
 		WHERE TABLE_SCHEMA = ? AND TABLE_NAME = ? AND GENERATION_EXPRESSION = '' AND `+rewritableCondition,
-		table.Schema, table.Object, table.Schema, table.Object, maxRewrittenTableSize, table.Schema, table.Object).Scan(&columns)
+		table.Schema, table.Object, table.Schema, table.Object, maxSize, table.Schema, table.Object).Scan(&columns)
 	if err != nil || !columns.Valid {
 		return errors.Join(err, errors.New("it has a trigger or over 64 MiB of rows, so it is only compared"))
 	}

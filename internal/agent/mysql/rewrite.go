@@ -26,6 +26,8 @@ const (
 	// tableLookupTimeout bounds the time for which a rare ALTER TABLE delays the other sessions of its event loop.
 	tableLookupTimeout  = 2 * time.Second
 	codeLockWaitTimeout = 1205
+	// maxNumberedRowCount limits a table without a key that the gate lets a statement number.
+	maxNumberedRowCount = 500_000
 	// A message of SIGNAL has at most 128 characters.
 	keylessRefusal = "replicas would number the rows of a table without a primary key differently; copy them into a new table with the key"
 	historyRefusal = "the replicas must keep the same GTIDs; use PURGE BINARY LOGS, and create dumps with --set-gtid-purged=OFF"
@@ -165,6 +167,9 @@ func (c *capture) rewriteSchemaChange(tokens sqltext.Statement, schema string, i
 		if isPermanent = found.isPermanent; found.hasUnorderedRows && !found.isRewritable {
 			return nil, keylessRefusal
 		}
+		if found.hasUnorderedRows {
+			edits = append(edits, numbering.AddComment(rewriteComment))
+		}
 		if isFirst && found.counter != "" {
 			edits = append(edits, numbering.SetCounter(found.counter))
 		}
@@ -212,8 +217,9 @@ func (s *server) describeTable(table statement.Name, numbering statement.Numberi
 		}
 	}
 	if err == nil && found.hasUnorderedRows && numbering.IsUnique {
-		// The statement can enlarge the table.
-		err = s.admin.QueryRowContext(ctx, "SELECT "+rewritableCondition, table.Schema, table.Object, maxRewrittenTableSize/2, table.Schema, table.Object).Scan(&found.isRewritable)
+		// The statistics of the size can be 10 s old, and the count is current.
+		query := fmt.Sprintf("SELECT %s AND NOT EXISTS (SELECT 1 FROM (SELECT 1 FROM %s LIMIT %d, 1) excess)", rewritableCondition, table, maxNumberedRowCount)
+		err = s.admin.QueryRowContext(ctx, query, table.Schema, table.Object, maxRewrittenTableSize/2, table.Schema, table.Object).Scan(&found.isRewritable)
 	}
 	if err != nil || !numberedColumn.Valid || !slices.Contains(numbering.CounterColumns, strings.ToLower(numberedColumn.String)) {
 		return found, err

@@ -41,8 +41,8 @@ var (
 
 // columnFormat has the size of a value, or with hasPrefix that of the length that precedes it.
 type columnFormat struct {
-	size      uint64
-	hasPrefix bool
+	size              uint64
+	hasPrefix, isJSON bool
 }
 
 // RowFormat describes the columns of a table map.
@@ -89,12 +89,12 @@ func (e Event) DecodeRowFormat() (format RowFormat) {
 }
 
 func readColumnFormat(columnType byte, metadata *mysqlwire.Decoder) (column columnFormat, isKnown bool) {
-	getTextFormat := func(maxSize uint64) columnFormat { return columnFormat{1 + min(1, maxSize>>8), true} }
+	getTextFormat := func(maxSize uint64) columnFormat { return columnFormat{size: 1 + min(1, maxSize>>8), hasPrefix: true} }
 	switch columnType {
 	case columnFloat, columnDouble:
 		return columnFormat{size: metadata.ReadInteger(1)}, true
 	case columnBlob, columnJSON, columnGeometry:
-		return columnFormat{metadata.ReadInteger(1), true}, true
+		return columnFormat{size: metadata.ReadInteger(1), hasPrefix: true, isJSON: columnType == columnJSON}, true
 	case columnTimestamp, columnDatetime, columnTime:
 		return columnFormat{size: secondsSizes[columnType] + (metadata.ReadInteger(1)+1)/2}, true
 	case columnVarchar:
@@ -147,6 +147,20 @@ func (f RowFormat) readImage(d *mysqlwire.Decoder, selection []byte, values [][]
 	}
 }
 
+// readPartialFlags reads what precedes a new image in an event of typePartialUpdateRows.
+func (f RowFormat) readPartialFlags(d *mysqlwire.Decoder) (hasDifference bool) {
+	if d.ReadLength() == 0 {
+		return false
+	}
+	count := 0
+	for _, column := range f {
+		if column.isJSON {
+			count++
+		}
+	}
+	return slices.ContainsFunc(d.ReadBytes(uint64(count+7)/8), func(flags byte) bool { return flags != 0 })
+}
+
 func encodeImage(values [][]byte) string {
 	image := make([]byte, (len(values)+7)/8)
 	for index, value := range values {
@@ -161,8 +175,9 @@ func encodeImage(values [][]byte) string {
 type RowChange struct{ Before, After string }
 
 // DecodeChanges returns nil unless e is an update or a deletion that has all the old values, as it does for a table without a key.
+// It also returns nil if a new value is a difference, which binlog_row_value_options = PARTIAL_JSON allows.
 func (f RowFormat) DecodeChanges(e Event) (changes []RowChange) {
-	isUpdate, d := e.GetType() == TypeUpdateRows, e.decodeBody()
+	isUpdate, d := e.GetType() == TypeUpdateRows || e.GetType() == typePartialUpdateRows, e.decodeBody()
 	d.ReadBytes(tableIDSize + 2)
 	d.ReadBytes(d.ReadInteger(2) - 2) // the partitions, whose size includes itself
 	if !isUpdate && e.GetType() != TypeDeleteRows || len(f) == 0 || d.ReadLength() != uint64(len(f)) {
@@ -181,6 +196,9 @@ func (f RowFormat) DecodeChanges(e Event) (changes []RowChange) {
 	for len(d.Rest) > 0 {
 		f.readImage(d, before, values)
 		change := RowChange{Before: encodeImage(values)}
+		if e.GetType() == typePartialUpdateRows && f.readPartialFlags(d) {
+			return nil
+		}
 		if isUpdate {
 			f.readImage(d, after, values)
 			change.After = encodeImage(values)

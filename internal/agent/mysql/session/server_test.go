@@ -73,6 +73,11 @@ func (s *testServer) testUnsupportedCommands(t *testing.T) {
 	}
 }
 
+func TestKnownBugADrainHoldsAKill(t *testing.T) {
+	s := &Session{state: state{Phase: loggedIn}}
+	knownbug.Expect(t, "T69", !s.MayUnblockOthers(mysqlwire.AppendCommand(nil, mysqlwire.CommandQuery, "KILL QUERY 7")), "the drain does not let it pass")
+}
+
 func (s *testServer) testGreeting(t *testing.T) {
 	const latin1 = 8
 	s.beginRun(t)

@@ -124,6 +124,11 @@ func (n Numbering) SetCounter(counter string) Edit {
 	return Edit{Offset: n.clauseOffset, Text: " AUTO_INCREMENT = " + counter + ", "}
 }
 
+// AddComment returns the edit that inserts comment before the first clause.
+func (n Numbering) AddComment(comment string) Edit {
+	return Edit{Offset: n.clauseOffset, Text: comment}
+}
+
 // FindNumbering returns false for any other statement.
 func FindNumbering(tokens sqltext.Statement, defaultSchema string) (numbering Numbering, isFound bool) {
 	table, firstIndex := readName(tokens, 2, defaultSchema)
