@@ -22,3 +22,4 @@ On a quieter host, the reproduction passed once without that timeout: ownership 
 
 - **Left to try:** Logins at the target before the hold, as PostgreSQL has.
 - **Test:** The reproduction, whose verdict depends on the host's speed. The session tests and `TestDifferential` cover the shared queries.
+  In one later run on four shared cores, the rollback completed and closed no session, but a write took 5.7 s. On two cores it aborted, and closed 1,402.
