@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"siteshift.example/siteshift/test/knownbug"
 )
 
 func TestTheUpstreamWithTheMostOpenCallsIsNeverTriedFirst(t *testing.T) {
@@ -85,4 +87,14 @@ func TestAnUpstreamWhoseCallsDoNotEndIsNotTakenForFast(t *testing.T) {
 		}
 		require.Equal(t, c.expectedAnsweringCount, answeringCount, name)
 	}
+}
+
+func TestKnownBugALongPollBesideFewCallsCancelsTheLatencyWeights(t *testing.T) {
+	fast, slow, now := &upstream{}, &upstream{}, getUptime()
+	fast.openCallCount.Store(1)
+	fast.busySince.Store(now - int64(time.Minute))
+	fast.endedCallCount.Store(300)
+	slow.latency.recordCall(now-int64(time.Minute), now-int64(time.Minute))
+	slow.latency.recordCall(now-int64(400*time.Millisecond), now)
+	knownbug.Expect(t, "H197", slow.isLessLoadedThan(fast), "an idle instance of 400 ms is preferred to a fast one with a long poll")
 }

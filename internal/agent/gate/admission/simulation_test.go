@@ -356,6 +356,9 @@ func runBurstOnOneCore(t *testing.T, work time.Duration) (maxRunningCount int) {
 
 func TestAFirstBurstOfExpensiveQueriesLeavesTheAgentAShareOfItsCore(t *testing.T) {
 	require.LessOrEqual(t, runBurstOnOneCore(t, 150*time.Millisecond), 24)
+	for _, work := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond} {
+		require.LessOrEqual(t, runBurstOnOneCore(t, work), 32, work)
+	}
 }
 
 func TestKnownBugABurstOfLongQueriesStarvesAnAgentOfOrdinaryPriority(t *testing.T) {
