@@ -147,3 +147,17 @@ A model that wrote none of these changes read every removed line of the tests. N
 | inventory: `changewindow_test.go` | Two cases and `TestAnUnknownKeyOfAWindowIsRefused` removed | They came with a3c6c4b6, which dd3feeda reverts; the file equals that of bf67703f |
 | rollout: `TestARestrictionEndsTheWaitOfACutoverForATransaction` (new today) | Simulated wait of 1 min instead of 5 before the restriction, and 10 s instead of 1 min after it | A shorter wait, and a stricter bound on the reaction |
 | mysql: `selectValue` | Unused parameter removed | As strict |
+
+## From c19a5896 to fba40033
+
+Three models that wrote none of these changes read them. They found the others as strict or stricter, or following an intended change of behavior.
+
+| Test | Change | Verdict |
+|-|-|-|
+| upgrade | Accepts up to four HTTP errors of an idle close while a released proxy drains (D110), and has 2 s of unchecked warm-up | **Weaker.** The first form also excused database errors, which was corrected. |
+| rollout: T44 | The expected failure is replaced by a test in `ownership`, where the charge is now made | **Weaker.** Nothing asserts the leader's whole budget against the 5 s in that case. |
+| admission: H127 | Two cases of a new test had been dropped | Restored |
+| mysql: the added key | Its tests are removed with it | **Weaker** for tables that keep `my_row_id`, which nothing covers |
+| mysql: `TestANewKeyNumbersTheRowsAlikeOnEachReplica` | Waits for the rewrite | **Weaker.** The time before the rewrite is unchecked. |
+| mysql: JDBC with TLS (C27) | `useSSL=true` and an account with `REQUIRE SSL` replace `sslMode`, which the packaged driver 2.7 ignores | TLS is now required. The check of the host name was not confirmed. |
+| api: dry run's estimate (R59) | Durations scaled, with the same ratios | As strict. No case lies at the new limit of 500 ms. |

@@ -10,3 +10,5 @@
 - **Test:** On two cores, that test marks its stall violations, and nothing else, as an expected failure. T3's expected failure in `test/e2e/slowtarget_test.go` shows the cause.
 - **Since the controlled cutover:** Three runs on two cores, which other work also used, had no stall violation. Two passed, and one failed because the report had no latency samples. It stays open.
 - **Once more:** One run on two cores of their own, with 3% steal time, passed in 180 s. Its longest stall in a cutover was 1.44 s.
+- **A fresh clone of c19a5896, on two cores of its own and without root:** All packages outside `test` passed, `bench/scale` in 127 s, except one test that needed root (C36). Under `test`, `adoption`, `attached`, `compat`,
+  `conformance` and `dashboard` passed. The run was stopped after two hours, during `e2e` and `fault`.
