@@ -142,5 +142,6 @@ Each entry records one design decision: the problem, every option that was tried
 - [Tests of the workers, the shorter stall and the control of load](tests-of-the-faster-data-path.md)
 - [Which reproductions have run on the fixed code](reproductions-of-data-bugs.md)
 - [The final check of the promises](final-promise-check.md)
+- [The final check at fba40033](final-check-at-fba40033.md)
 - [The manual against the list of promises](promises-and-the-manual.md)
 - [An independent test of the PostgreSQL fixes](verification-of-the-postgresql-invariants.md)

@@ -39,9 +39,13 @@ func (s *Session) Authenticate(_ context.Context, input []byte) (step driver.Log
 	}
 	step.ConsumedCount = size
 	challenge, err := s.continueLogin(bytes.Clone(input[mysqlwire.HeaderSize:size]), sequence)
-	if errors.Is(err, driver.ErrServerUnavailable) {
+	switch {
+	case errors.Is(err, driver.ErrServerUnavailable):
 		return step, err
-	} else if err != nil {
+	case err != nil && s.state.Phase == awaitsEncryptedPassword:
+		// Each agent has its own key, and this client has got that of an earlier primary.
+		return step, refuseLogin(sequence, mysqlwire.NewRetryableError("the primary has changed during the login; connect again"))
+	case err != nil:
 		return step, refuseLogin(sequence, &mysqlwire.Error{Code: mysqlwire.CodeAccessDenied, State: "28000", Message: "siteshift: " + err.Error()})
 	}
 	if s.state.Startup.Sequence = sequence; challenge != nil {
